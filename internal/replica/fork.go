@@ -124,6 +124,19 @@ func (s Succession) HearOffer(index int, o lineup.Offer) error {
 	return err
 }
 
+// Withdraw forgets the offer of a planned replica. Its result reports whether it is proved that no fork had
+// begun that lineup at the time of this call. The replica's folder then holds only a copy of this lineup's log.
+func (s Succession) Withdraw(index int, theirs vsr.Lineup) (unforked func() bool) {
+	n := s.n
+	if n.term != nil && index < vsr.MaxReplicas {
+		n.term.forking.roll.Hear(n.host.Now(), index, lineup.Offer{})
+	}
+	leads := n.AskIfLeading()
+	return func() bool {
+		return leads() && n.applied.lineups.Next.Number == theirs && !n.applied.lineups.Branched()
+	}
+}
+
 // tellLineup tells an edge of the lineup after this node's own, whenever there is news of one. It follows
 // a State frame, which has turned the edge to this node's lineup if it serves.
 func (n *Node) tellLineup(e *Edge, serving bool) {

@@ -12,15 +12,17 @@ import (
 // A replica starts without reading the log that its checkpoint covers, and checks that log afterwards. Until then
 // it is like one whose disk has damage that it has yet to find: it votes and serves, but does not say that its disk is whole.
 
-// checkDelay is how long a replica that does not serve yet leaves its disk to the replay of the log.
-const checkDelay = 30 * time.Second
+// A replica that does not serve yet leaves its disk to the replay of the log and to catching up, for at most checkDelay. If it
+// has no primary electionRoom after the replay, it checks all the same: a fork, or a peer with read errors, may be waiting for that.
+const checkDelay, electionRoom = 30 * time.Second, time.Second
 
 // While consumers read the old log, and for readerMemory more, they have the disk to themselves for readersTurn times as long as each segment's check took.
 const readerMemory, readersTurn = time.Second, 3
 
 type logChecker struct {
-	began time.Duration
-	busy  bool
+	began    time.Duration
+	replayed time.Duration // when it had first applied its log, or 0
+	busy     bool
 	// A check may begin once either of these times has come.
 	rested, readersGone time.Duration
 }
@@ -44,7 +46,11 @@ func (n *Node) checkLog() {
 		return
 	}
 	now := n.host.Now()
-	if !c.due(now, n.reads.Stats().FarPasses > 0) || !n.serving() && now-c.began < checkDelay || !allowance.Affords() {
+	if c.replayed == 0 && n.vsr.HasApplied() {
+		c.replayed = now
+	}
+	idle := c.replayed != 0 && now-c.replayed >= electionRoom && n.vsr.Status().Primary < 0
+	if !c.due(now, n.reads.Stats().FarPasses > 0) || !n.serving() && !idle && now-c.began < checkDelay || !allowance.Affords() {
 		return
 	}
 	c.busy = true

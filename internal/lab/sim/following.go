@@ -47,19 +47,31 @@ func (f *following) start() {
 		Book: fixedBook(len(f.sources())), Disk: disk, Clock: taskClock{w, t, f.speed}, Tell: f.tell,
 		Dial: func(_ context.Context, i int, _ string) (net.Conn, error) { return f.dial(t, f.sources()[i]) },
 	}
-	if found.Meta.Whole || m.former == nil && !moving.IsOnlyACopy(disk, found, m.lineupNumber()) {
+	if found.Meta.Whole || m.former == nil && !moving.MayBeACopy(disk, found, m.lineupNumber()) {
 		m.begin()
 		m.runNode(disk, found)
 		return
 	}
 	f.copying, m.rotten = w.spawn(), false
-	t.start(f.copying, func() { found, err = follower.Copy(context.Background(), found) }, func() {
+	copies := true
+	t.start(f.copying, func() {
+		if fork, ok := follower.Goal.(*moving.Fork); ok {
+			copies, err = fork.IsOnlyACopy(context.Background(), follower, found)
+		}
+		if copies {
+			found, err = follower.Copy(context.Background(), found)
+		}
+	}, func() {
 		f.copying = nil
 		rotten := m.rotten // the node takes over the open store, so this is still the same run
 		m.begin()
 		if m.rotten = rotten; err != nil {
 			w.count("follower: copy cut short", 1)
 			m.stopped(err)
+			return
+		}
+		if !copies {
+			m.runNode(disk, found)
 			return
 		}
 		if head := found.Head; int(head.Op) > len(m.w.oracle.log) || head.Op > 0 && m.w.oracle.log[head.Op-1].sum != head.Sum || found.Meta.Whole {

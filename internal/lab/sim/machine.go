@@ -24,6 +24,7 @@ type machine struct {
 	index int
 	fs    *vfs.Mem
 	reads *readWatch // fs, as this run uses it
+	disk  *store.Store
 
 	residence
 	cast      *cast      // nil until the group is first resized
@@ -120,7 +121,7 @@ func (m *machine) runNode(disk *store.Store, found vsr.Recovered) {
 	if found.Damaged && !m.bad {
 		w.failf("replica %d took a crash for damage", m.index)
 	}
-	m.savedView = found.Meta.View
+	m.disk, m.savedView = disk, found.Meta.View
 	w.count("started with unchecked log", uint64(min(disk.Unchecked(), 1)))
 	config := replica.Config{
 		Config: p.VSR, Limits: p.Limits, DiskBudget: cmp.Or(m.budget, p.DiskBudget), EntryBytes: p.EntryBytes,
@@ -212,6 +213,10 @@ func (m *machine) stopped(err error) {
 	m.w.logf("replica %d stopped: %v", m.index, err)
 	m.w.count("replica stopped on a disk error", 1)
 	m.crash(m.w.chance(0.5))
+	if errors.Is(err, store.ErrDeviceFailed) && m.w.healed && !m.failing {
+		m.w.logf("the operator replaces the disk of replica %d, of which nothing will ever be read again", m.index)
+		m.fs = vfs.NewMem(m.w.rand.Uint64())
+	}
 	m.w.self.after(m.w.upTo(300*ms), m.start)
 }
 

@@ -165,6 +165,10 @@ func (h moveHost) State() moving.State { return moving.StateOf(h.m.node) }
 
 func (h moveHost) HearOffer(index int, offer lineup.Offer) error { return h.m.hearOffer(index, offer) }
 
+func (h moveHost) Withdraw(index int, theirs vsr.Lineup) func() bool {
+	return h.m.node.Succession().Withdraw(index, theirs)
+}
+
 // Retire is not asked for: see World.dismissParent.
 func (moveHost) Retire(string) error { return errors.ErrUnsupported }
 

@@ -26,7 +26,9 @@ func (m *machine) checkMessage(message vsr.Message) {
 		m.requireSaved(message.View, "invited votes")
 		views[message.View] = viewHistory{cold: message.Cold, opening: views[message.View].opening}
 	case *vsr.Vote:
-		m.requireSaved(message.View, "voted")
+		if !m.mayVoteUnsaved(message) {
+			m.requireSaved(message.View, "voted")
+		}
 		m.noteVote(message)
 		if !views[message.View].cold && !m.node.Status().Member {
 			w.failf("P9: replica %d voted in view %d before it had rejoined", m.index, message.View)
@@ -53,6 +55,12 @@ func (m *machine) checkMessage(message vsr.Message) {
 			}
 		}
 	}
+}
+
+// mayVoteUnsaved reports whether a vote needs no sync. It must be for another replica's cold start, call its disk damaged, and
+// come from a disk that the run has had read errors from, and has left as it was.
+func (m *machine) mayVoteUnsaved(vote *vsr.Vote) bool {
+	return m.w.oracle.views[vote.View].cold && !vote.Whole && int(vote.View)%m.size() != m.index && m.bad && m.reads.refused && m.disk.Provisional()
 }
 
 func (m *machine) requireSaved(v vsr.View, deed string) {

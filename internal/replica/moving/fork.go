@@ -144,10 +144,3 @@ func askOnce(conn net.Conn, clock Clock, r request) (a answer, err error) {
 	}
 	return a, err
 }
-
-// IsOnlyACopy reports whether a disk may have yet to reach the fork that begins a lineup, and can hold nothing that the lineup counts on.
-// A Follower may write to no other: read errors can hide the log that shows it, and only its replica may give that up.
-func IsOnlyACopy(disk vsr.Disk, found vsr.Recovered, own vsr.Lineup) bool {
-	hidden := found.MayBeWhole || disk.Provisional() && found.Meta.View > own.FirstView()
-	return !found.Meta.Whole && found.Head.View.Lineup() != own && !hidden
-}

@@ -34,6 +34,7 @@ const (
 	wantNext            // the piece after the last that this connection carried
 	wantFork            // of the primary
 	wantRetirement
+	wantWithdrawal // of the primary; later answers on that connection say whether it is proved
 )
 
 type request struct {
@@ -43,7 +44,7 @@ type request struct {
 	Since  uint64 // of the asker's move
 	// Address is where its peers will dial the asker.
 	Address   string
-	Offer     lineup.Offer // for wantFork
+	Offer     lineup.Offer // for wantFork and wantWithdrawal
 	Successor string       // for wantRetirement
 }
 
@@ -59,10 +60,11 @@ func (r request) following(a *answer) request {
 
 type answer struct {
 	State
-	ShutOut bool   // the old machine is
-	Refusal string // why the request was not granted
-	Entries [][]byte
-	Chunk   vsr.Chunk
+	ShutOut  bool   // the old machine is
+	Unforked bool   // no fork had begun the asker's lineup when it withdrew
+	Refusal  string // why the request was not granted
+	Entries  [][]byte
+	Chunk    vsr.Chunk
 }
 
 // State is what a replica says of itself to a follower.

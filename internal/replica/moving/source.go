@@ -40,6 +40,8 @@ type Replica interface {
 	StepBack()
 	// HearOffer is that of replica.Succession.
 	HearOffer(index int, offer lineup.Offer) error
+	// Withdraw is that of replica.Succession.
+	Withdraw(index int, theirs vsr.Lineup) (unforked func() bool)
 	// Retire ends the replica for good, since a later lineup has committed an entry.
 	Retire(successor string) error
 }
@@ -63,6 +65,7 @@ type Source struct {
 func (s *Source) Serve(ctx context.Context, conn io.ReadWriter, mover int) {
 	var next request
 	var steppedDown bool
+	var unforked func() bool
 	defer func() {
 		if steppedDown { // for a mover that has now gone
 			s.Replica.StepBack()
@@ -76,7 +79,10 @@ func (s *Source) Serve(ctx context.Context, conn io.ReadWriter, mover int) {
 		if r.Want == wantNext {
 			r = next
 		}
-		a := answer{State: s.Replica.State()}
+		if r.Want == wantWithdrawal {
+			unforked = s.Replica.Withdraw(mover, r.Offer.Lineup)
+		}
+		a := answer{State: s.Replica.State(), Unforked: unforked != nil && unforked()}
 		if err := s.grant(ctx, mover, &r, &a); err != nil {
 			a.Refusal, steppedDown = err.Error(), steppedDown || errors.Is(err, errHandsOver)
 		}
@@ -90,7 +96,7 @@ func (s *Source) Serve(ctx context.Context, conn io.ReadWriter, mover int) {
 
 func (s *Source) grant(ctx context.Context, mover int, r *request, a *answer) (err error) {
 	switch {
-	case r.Want == wantState:
+	case r.Want == wantState || r.Want == wantWithdrawal:
 		return nil
 	case r.Want == wantRetirement:
 		return s.Replica.Retire(r.Successor)

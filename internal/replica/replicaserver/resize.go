@@ -32,7 +32,7 @@ func (s *server) lineup() vsr.Lineup { return vsr.Lineup(s.config.Credential.Lin
 // It is late if a peer shows that the lineup has had a primary, from which it can get the log.
 func (s *server) heir(ctx context.Context, disk vsr.Disk, found vsr.Recovered) (f *moving.Follower, late bool, _ error) {
 	forked := s.config.Forked
-	if forked == nil || !moving.IsOnlyACopy(disk, found, s.lineup()) {
+	if forked == nil || !moving.MayBeACopy(disk, found, s.lineup()) {
 		return nil, false, nil
 	}
 	parents, err := s.config.OpenParentsBook()
@@ -48,6 +48,9 @@ func (s *server) heir(ctx context.Context, disk vsr.Disk, found vsr.Recovered) (
 	f = s.newFollower(disk, goal, parents, forked.CopyRate)
 	f.Dial = func(ctx context.Context, _ int, address string) (net.Conn, error) {
 		return s.dialLineup(ctx, *cmp.Or(forked.Group, new(s.config.Group().Index)), forked.Parent, address)
+	}
+	if only, err := goal.IsOnlyACopy(ctx, f, found); !only {
+		return nil, false, err
 	}
 	return f, goal.IsLate(ctx, f.Clock), nil
 }
@@ -157,6 +160,15 @@ func (p parent) HearOffer(index int, offer lineup.Offer) (err error) {
 
 func (host) HearOffer(int, lineup.Offer) error {
 	return errors.New("this lineup has taken over already")
+}
+
+func (h host) Withdraw(index int, theirs vsr.Lineup) func() bool {
+	var proved func() bool
+	h.enter(func() { proved = h.node.Succession().Withdraw(index, theirs) })
+	return func() (unforked bool) {
+		h.enter(func() { unforked = proved() })
+		return unforked
+	}
 }
 
 // Retire takes the word of a later lineup, or of a retired peer. A replica that lags may not have heard of that lineup itself.

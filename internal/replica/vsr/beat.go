@@ -103,7 +103,7 @@ func (r *Replica) beat() {
 		Boot: r.boot, Seq: p.last.Seq + 1, View: r.meta.View,
 		Leading: r.mode == leading, Standing: r.mode == standing, Complaining: complaining,
 		Member: r.member(), Able: r.able(), Whole: r.countsAsWhole(), Note: r.health.Note(),
-		Head: r.log.head().Stamp(), Acked: min(r.ackable(), r.backup.acked), Commit: r.commit, Checkpoint: r.saver.current,
+		Head: r.offeredHead(), Acked: min(r.ackable(), r.backup.acked), Commit: r.commit, Checkpoint: r.saver.current,
 		Keep: r.meta.Keep, DigestOp: mark.op, Digest: mark.digest, Roster: r.logRoster(),
 		Far: r.backup.far, Stalled: r.diskStalled(), Roomless: r.roomless(), Done: r.done(), Asks: p.asks, Saving: !r.viewSaved(),
 		Proved: !r.member() && r.proved(),

@@ -29,7 +29,7 @@ type election struct {
 
 // able reports whether the replica could lead without delay.
 func (r *Replica) able() bool {
-	return r.now >= max(r.election.shyUntil, r.asideUntil) && !r.diskStalled() && !r.transfer.active &&
+	return r.now >= max(r.election.shyUntil, r.asideUntil) && !r.diskStalled() && !r.keepsUnreadable() && !r.transfer.active &&
 		!r.applier.loading && r.applier.started >= r.log.base.Op
 }
 
@@ -65,14 +65,14 @@ func (r *Replica) considerStanding() {
 	if r.hasPrimary() {
 		e.governed = r.now
 	}
-	if !r.complaining() || r.transfer.installing || r.awaitsFork() {
+	if !r.complaining() || r.transfer.installing || r.awaitsFork() || r.keepsUnreadable() {
 		e.agreed = false
 		return
 	}
 	members, everyone, damaged := r.electorate()
 	warm := r.member() && members >= r.cfg.quorum()
 	stuck := members < r.cfg.quorum() || r.now-e.governed > 8*r.timeout()
-	cold := everyone && damaged < r.cfg.quorum() && stuck && r.hasNewestLog() && r.hasApplied()
+	cold := everyone && damaged < r.cfg.quorum() && stuck && r.hasNewestLog() && r.HasApplied()
 	if !warm && !cold || r.count(r.isRival) > 0 {
 		e.agreed = false
 		return
@@ -93,8 +93,8 @@ func (r *Replica) isRival(i int) bool {
 	return r.live(i) && p.Standing && !p.Stalled && p.View >= r.meta.View
 }
 
-// hasApplied reports whether the state machine has all that is known to be committed. Config.ColdSkip reads it.
-func (r *Replica) hasApplied() bool { return !r.applier.loading && r.applier.finished >= r.commit }
+// HasApplied reports whether the state machine has all that is known to be committed. Config.ColdSkip reads it.
+func (r *Replica) HasApplied() bool { return !r.applier.loading && r.applier.finished >= r.commit }
 
 func (r *Replica) hasNewestLog() bool {
 	for i := range r.cfg.Replicas {
@@ -189,10 +189,10 @@ func (r *Replica) onInvite(from int, m *Invite) {
 	}
 }
 
-// campaign sends the invitation and the vote, once their view is on disk.
+// campaign sends the invitation and the vote, once their view is on disk. The one exception is in unreadable.go.
 func (r *Replica) campaign() {
 	e := &r.election
-	if e.invite == nil || !r.viewSaved() {
+	if e.invite == nil || !r.viewSaved() && !r.votesUnsaved() {
 		return
 	}
 	if r.mode == standing && !e.invited {
@@ -209,7 +209,7 @@ func (r *Replica) campaign() {
 	candidate := r.cfg.primaryOf(r.meta.View)
 	vote := &Vote{
 		View: r.meta.View, Boot: r.boot, Candidate: e.invite.Boots[candidate],
-		Whole: r.countsAsWhole(), Head: r.log.head().Stamp(), Roster: r.logRoster(),
+		Whole: r.countsAsWhole() && r.viewSaved(), Head: r.offeredHead(), Roster: r.logRoster(),
 	}
 	if e.invite.Inquires {
 		vote.Vouched = r.testimony()

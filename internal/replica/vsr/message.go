@@ -82,7 +82,7 @@ type Invite struct {
 	Inquires bool
 }
 
-// A Vote promises to accept nothing from a view before View.
+// A Vote promises to accept nothing from a view before View. If it is not Whole, only this run may remember that.
 type Vote struct {
 	control
 	View      View

@@ -18,6 +18,21 @@ func (r *Replica) keepsUnreadable() bool {
 	return r.disk.Provisional() && r.count(r.canBeReliedOn) < r.cfg.quorum()
 }
 
+// votesUnsaved reports whether the replica answers its invitation though the view is not on its disk. Waiting could be for ever,
+// since the peers may need a primary before they can be relied on. A cold start trusts no damaged disk to remember a view, and counts this one as damaged.
+func (r *Replica) votesUnsaved() bool {
+	return r.election.invite.Cold && r.mode == waiting && r.keepsUnreadable()
+}
+
+// offeredHead returns the entry that a candidate's log must reach to have this replica's vote.
+// A replica that cannot save a view cannot lead, so it insists only on what it knows to be committed.
+func (r *Replica) offeredHead() Stamp {
+	if r.keepsUnreadable() {
+		return r.log.header(r.commit).Stamp()
+	}
+	return r.log.head().Stamp()
+}
+
 // canBeReliedOn reports whether all that a peer has acknowledged can be had without this disk. A whole
 // disk may have holes, or log that it has yet to check. Another that has neither must then reach as far.
 func (r *Replica) canBeReliedOn(i int) bool {

@@ -69,7 +69,7 @@ var bugs = append(clockBugs, []bug{
 	},
 	{
 		"a replica votes before it saves the view", "internal/replica/vsr/election.go",
-		"e.invite == nil || !r.viewSaved()", "e.invite == nil",
+		"e.invite == nil || !r.viewSaved() && !r.votesUnsaved()", "e.invite == nil",
 	},
 	{
 		"a replica votes before it rejoins", "internal/replica/vsr/election.go",
