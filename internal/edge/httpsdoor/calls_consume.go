@@ -41,8 +41,8 @@ type listing struct {
 	notices        bool // a gateway wants a line for each command that has expired
 	released, sure bool // as in wire.Delivery
 	begun          bool
-	served         int           // answers with records
-	fromCommand    wire.Unhanded // see wire.ListingNote.Lines
+	served         int // answers with records
+	fromCommand    wire.ResponseLines
 
 	writer  recordline.Writer[[]byte]
 	lines   []byte    // a buffer

@@ -122,14 +122,13 @@ func passedOver(records []*question.Candidate) (ranges wire.Unhanded) {
 	return ranges
 }
 
-// linesFrom returns the commit numbers of a gateway's lines, from one of them on.
-func (l *lastValues) linesFrom(first wire.Commit) (lines wire.Unhanded) {
+// linesFrom returns the commit numbers of a gateway's lines, from one of its commands on.
+func (l *lastValues) linesFrom(command wire.Commit) wire.Unhanded {
+	var response wire.ResponseLines
 	for _, r := range l.wanted {
-		if r.Commit >= first {
-			lines = lines.With(r.Commit-1, r.Commit)
-		}
+		response.Add(r.Commit, r.Commit == command)
 	}
-	return lines
+	return response.Lines
 }
 
 func (l *lastValues) sendRecord(r *wire.Record, askedAt time.Time) error {

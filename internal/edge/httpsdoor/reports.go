@@ -58,12 +58,12 @@ func (l *listing) reportLines(a *reads.Answer) bool {
 	var r wire.Record
 	for _, data := range a.Records() {
 		for err := error(nil); len(data) > 0 && err == nil; { // write meets any error
-			if data, err = r.NextStamped(data); err == nil && (len(l.fromCommand) > 0 || r.IsFleetCommand() && !r.Withheld()) {
-				l.fromCommand = l.fromCommand.With(r.Commit-1, r.Commit)
+			if data, err = r.NextStamped(data); err == nil {
+				l.fromCommand.Add(r.Commit, r.IsFleetCommand() && !r.Withheld())
 			}
 		}
 	}
-	return l.logLines(l.fromCommand)
+	return l.logLines(l.fromCommand.Lines)
 }
 
 // logLines logs a wire.ListingNote's Lines, unless the command is the only one, and reports whether they may be sent.

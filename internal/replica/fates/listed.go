@@ -1,6 +1,7 @@
 package fates
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -54,6 +55,12 @@ func (t *Table) judgeNote(n wire.ListingNote) (arrived []wire.Commit, extended l
 		case !isListed:
 		case t.awaited.listed.provesArrival(record, n.From):
 			arrived = append(arrived, record)
+		case n.Exact:
+			if kept, inResponse := n.LinesKept(record); inResponse {
+				if joined, grown := joinLines(kept, later); grown {
+					extended[record] = joined
+				}
+			}
 		case n.Lines.Has(record):
 			for _, r := range n.Lines.Above(record) {
 				if !slices.Contains(later, r) {
@@ -64,6 +71,23 @@ func (t *Table) judgeNote(n wire.ListingNote) (arrived []wire.Commit, extended l
 		}
 	}
 	return arrived, extended
+}
+
+// joinLines returns the lines of the newest response, and as many older ones as fit. It reports whether any is new.
+func joinLines(newest, older wire.Unhanded) (joined wire.Unhanded, grown bool) {
+	joined, known := newest, 0
+	for _, r := range older {
+		if _, found := slices.BinarySearchFunc(newest, r, compareRanges); found {
+			known++
+		} else if len(joined) < wire.MaxLinesKept {
+			joined = append(joined, r)
+		}
+	}
+	return joined, known < len(newest)
+}
+
+func compareRanges(a, b wire.CommitRange) int {
+	return cmp.Or(cmp.Compare(a.Through, b.Through), cmp.Compare(a.After, b.After))
 }
 
 // | (commit | (after | through)...)... |
@@ -86,8 +110,8 @@ func (t *Table) decodeListed(d *flat.Decoder) {
 			return
 		}
 		var later wire.Unhanded
-		for range d.List("a response's lines", wire.MaxUnhanded) {
-			later = later.With(wire.Commit(d.Uint()), wire.Commit(d.Uint()))
+		for range d.List("a response's lines", wire.MaxLinesKept) {
+			later = append(later, wire.CommitRange{After: wire.Commit(d.Uint()), Through: wire.Commit(d.Uint())})
 		}
 		t.awaited.listed[record] = later
 	}
