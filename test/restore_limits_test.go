@@ -1,11 +1,14 @@
 package test
 
 import (
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -160,29 +163,44 @@ func TestAStandbyCanBePromotedAfterAChangeOfAuthority(t *testing.T) {
 	knownbug.Expect(t, err)
 }
 
-// The signer and "restore finish" also visit with a certificate from the newest authority.
-func TestAnEdgeThatIsAddedAfterARetirementCanStopTheParent(t *testing.T) {
-	parent := startParent(t)
-	dir := parent.restoreWithEditedAddresses("authority/*").Dir
-	parent.must(parent.Edges[0].Kill())
-	next := parent.launchSuccessor(dir)
-	next.ready()
-	next.replaceAuthorityByForce()
-	old, err := pki.Load(filepath.Join(parent.Config.EdgeDir(0), config.CredentialFile))
-	next.must(err)
-	proves := func(edge string) (err error) {
-		files, _ := filepath.Glob(filepath.Join(dir, edge, "*.pem"))
-		for _, file := range files {
-			credential, unread := pki.Load(file)
-			next.must(unread)
-			if _, err = old.ReplacedBy(credential.Statement()); err == nil {
-				break
+func TestTheSignerAndAnAddedEdgeStopTheParentAfterARetirement(t *testing.T) {
+	for _, by := range []string{"signer", "restore finish", "added edge", "a further successor's edge"} {
+		t.Run(by, func(t *testing.T) {
+			parent := startParent(t)
+			dir := parent.restoreWithEditedAddresses("authority/*").Dir
+			parent.must(parent.Edges[0].Kill(), os.Remove(filepath.Join(dir, "edge-0", config.ParentEdgesFile))) // so the first edge makes no visits
+			next := parent.launchSuccessor(dir)
+			next.ready()
+			next.replaceAuthorityByForce()
+			next.replaceAuthorityByForce()
+			visitors, err := next.Config.Visitors()
+			if next.must(err); len(visitors) != 1 || slices.Contains(visitors[0].Certificate().ExtKeyUsage, x509.ExtKeyUsageServerAuth) {
+				t.Errorf("there are %d visitors, or one could pose as an edge", len(visitors))
 			}
-		}
-		return err
+			parent.must(parent.Edges[0].Start())
+			parent.ready()
+			switch by {
+			case "signer":
+				next.background(by)
+			case "restore finish":
+				next.command(argv("restore finish --timeout 50s"))
+			case "added edge":
+				added := commandJSON[struct{ Name string }](next, "add-edge", "127.0.1.1").Name
+				moved, err := config.LoadEdge(filepath.Join(dir, added))
+				moved.Listen = next.Config.Edges[0] // whose ports are set aside
+				next.must(err, moved.Save(), next.Edges[0].Kill())
+				daemon := exec.CommandContext(t.Context(), next.folderArgs()[0], "edge", "--dir", filepath.Join(dir, added))
+				next.must(daemon.Start())
+				t.Cleanup(func() { _ = daemon.Wait() })
+			default:
+				store := t.TempDir()
+				next.command([]string{"backup", "--to", store, "--timeout", "50s"})
+				next.must(next.Close())
+				next.restoreInEarnest(store)
+			}
+			parent.awaitReplaced(1)
+		})
 	}
-	next.must(proves("edge-0"))
-	knownbug.Expect(t, proves(commandJSON[struct{ Name string }](next, "add-edge", "127.0.1.1").Name))
 }
 
 // The command finds group 0's primary, and that is gone by the time that group 1 has one.

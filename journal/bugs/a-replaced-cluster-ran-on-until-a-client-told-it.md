@@ -21,4 +21,6 @@ Now `authority/` keeps those of the cluster's own edges and of its ancestors', a
 **Checked independently, by a model:** The argument holds for a parent that nothing can reach. It does not cover a parent of 0.5.0 that can be reached, since that stops when a gateway shows it the statement.
 So the signer, every two seconds, and `restore finish` now make those visits as a gateway. They have the authority already, so no edge gets a second credential. A silent old site delays the finish by 2 s. See `TestASuccessorStopsAParentOfTheLastRelease`.
 
-An independent test then showed that `authority retire` in the successor ended all this, since the parent knows no later authority. Each edge now keeps its first credential for the visits. See `TestASuccessorThatHasRetiredTheAuthorityStopsItsParent`. Edges that are added after the retirement, and the signer, still cannot stop the parent.
+An independent test then showed that `authority retire` in the successor ended all this, since the parent knows no later authority. Each edge now keeps its first credential for the visits. See `TestASuccessorThatHasRetiredTheAuthorityStopsItsParent`.
+
+That left the signer, `restore finish`, and edges that are added after the retirement. Now `retire` first has the old authority sign a visitor, which those show, and which further successors inherit. It is not valid for a server, so a thief cannot pose as an edge with it. One that expired at once was tried first, but the old edges end such a handshake before they read the statement. Keeping the old authority's key was rejected, since retiring is meant to be rid of it. A cluster whose authority 0.6.0 has retired has no visitor. See `TestTheSignerAndAnAddedEdgeStopTheParentAfterARetirement`.

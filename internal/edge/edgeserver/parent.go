@@ -3,12 +3,11 @@ package edgeserver
 import (
 	"context"
 	"crypto/tls"
-	"io"
 	"path/filepath"
 	"sync"
 	"time"
 
-	"corvale.example/harrowgate/internal/base/dial"
+	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
@@ -16,7 +15,7 @@ import (
 // A replaced cluster may come back at any time, and stock MQTT and HTTPS clients would write to it. So the successor's
 // edges keep visiting the old edges. An edge's certificate is the statement, and a handshake is all that it takes to show it.
 
-// visitPeriod is the pause between two visits, and bounds each of them.
+// visitPeriod is the pause between two visits.
 const visitPeriod = 2 * time.Second
 
 // firstCredentialFile, in an edge's folder, has the credential for those visits.
@@ -38,7 +37,11 @@ func visitParent(ctx context.Context, cfg config.Edge, warn func(string, ...any)
 	if err != nil {
 		warn("after a change of authority, this edge will not be able to stop the cluster that its own has replaced", "error", err)
 	}
-	visitors := []*pki.Credential{first}
+	visitors, err := cfg.Visitors()
+	if err != nil {
+		warn("this edge may not be able to stop the cluster that its own has replaced", "error", err)
+	}
+	visitors = append(visitors, first)
 	if older, err := pki.Load(filepath.Join(cfg.Dir, config.OlderVisitorFile)); err == nil && older.Cluster == first.Cluster {
 		visitors = append(visitors, older)
 	}
@@ -48,7 +51,7 @@ func visitParent(ctx context.Context, cfg config.Edge, warn func(string, ...any)
 		wg.Go(func() {
 			for ctx.Err() == nil {
 				for _, visitor := range visitors {
-					visit(ctx, visitor, address)
+					admin.Visit(ctx, visitor, address, nil)
 				}
 				select {
 				case <-ctx.Done():
@@ -72,18 +75,6 @@ func firstCredential(cfg config.Edge) (*pki.Credential, error) {
 		return cfg.Credential, err
 	}
 	return first, nil
-}
-
-// visit drops every error, since an old edge is usually gone.
-func visit(ctx context.Context, visitor *pki.Credential, address string) {
-	settings := visitor.ClientTLS(pki.RoleEdge)
-	settings.VerifyConnection = nil // the statement is public, and nothing else is sent
-	ctx, cancel := context.WithTimeout(ctx, visitPeriod)
-	defer cancel()
-	if conn, err := dial.TLS(ctx, address, settings); err == nil {
-		context.AfterFunc(ctx, func() { _ = conn.Close() })
-		_, _ = io.Copy(io.Discard, conn) // closing first could reset the connection before the certificate is read
-	}
 }
 
 // hearVisits has the herald take the statement from the handshake of a successor's edge, which is then refused as usual.

@@ -12,8 +12,8 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// VisitParent shows a successor's statement to the edges of the clusters that it replaces, as a gateway would. An edge of
-// version 0.5.0 takes it from nobody else. The gateway's credential is made for the visit, and its key is never stored.
+// VisitParent shows a successor's statement to the edges of the clusters that it replaces, as a gateway would.
+// The gateway's credential is made for the visit, and its key is never stored. The folder's visitors reach those that know only a retired authority.
 // It drops every error, since most clusters replace none, and an old edge is usually gone.
 func VisitParent(ctx context.Context, c config.Cluster) {
 	statement, err := os.ReadFile(c.StatementPath())
@@ -21,27 +21,35 @@ func VisitParent(ctx context.Context, c config.Cluster) {
 	if err != nil || len(addresses) == 0 {
 		return
 	}
-	authority, err := c.Authority()
-	if err != nil {
-		return
+	visitors, _ := c.Visitors()
+	if authority, err := c.Authority(); err == nil {
+		if gateway, err := authority.Issue(pki.Identity{Name: "harrowgate-successor", Role: pki.RoleGateway}); err == nil {
+			visitors = append(visitors, gateway)
+		}
 	}
-	visitor, err := authority.Issue(pki.Identity{Name: "harrowgate-successor", Role: pki.RoleGateway})
-	if err != nil {
-		return
-	}
-	settings := visitor.ClientTLS(pki.RoleEdge)
-	settings.VerifyConnection, settings.NextProtos = nil, wire.Protocols() // the statement is public, and nothing else is sent
 	var visits sync.WaitGroup
 	for _, address := range addresses {
-		visits.Go(func() {
-			ctx, cancel := dial.WithTimeout(ctx, address, DefaultTimeout)
-			defer cancel()
-			if conn, err := dial.TLS(ctx, address, settings); err == nil {
-				context.AfterFunc(ctx, func() { _ = conn.Close() })
-				_, _ = conn.Write(wire.AppendReplaced(nil, statement))
-				_, _ = io.Copy(io.Discard, conn) // closing first could reset the connection before the frame is read
-			}
-		})
+		for _, visitor := range visitors {
+			visits.Go(func() { Visit(ctx, visitor, address, statement) })
+		}
 	}
 	visits.Wait()
+}
+
+// Visit makes a handshake with an edge of a replaced cluster, and shows it a statement, unless the visitor's
+// certificate is one. It drops every error, since such an edge is usually gone.
+func Visit(ctx context.Context, visitor *pki.Credential, address string, statement []byte) {
+	settings := visitor.ClientTLS(pki.RoleEdge)
+	settings.VerifyConnection, settings.NextProtos = nil, wire.Protocols() // the statement is public, and nothing else is sent
+	ctx, cancel := dial.WithTimeout(ctx, address, DefaultTimeout)
+	defer cancel()
+	conn, err := dial.TLS(ctx, address, settings)
+	if err != nil {
+		return
+	}
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	if len(visitor.Replaces) == 0 {
+		_, _ = conn.Write(wire.AppendReplaced(nil, statement))
+	}
+	_, _ = io.Copy(io.Discard, conn) // closing first could reset the connection before that is read
 }

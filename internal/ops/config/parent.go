@@ -67,15 +67,18 @@ func (c Cluster) ParentEdges() ([]string, error) {
 	return slices.DeleteFunc(addresses, func(address string) bool { return slices.Contains(own, address) }), err
 }
 
-// TellOfParent writes the cluster's ParentEdges in the folder of one of its edges.
+// TellOfParent writes the cluster's ParentEdges and Visitors in the folder of one of its edges.
 func (c Cluster) TellOfParent(place int) error {
 	addresses, err := c.ParentEdges()
-	return errors.Join(err, WriteParentEdges(c.EdgeDir(place), addresses))
+	return errors.Join(err, WriteParentEdges(c.EdgeDir(place), addresses), c.copyVisitors(filepath.Join(c.EdgeDir(place), visitorsDir)))
 }
 
-// IssueOlderVisitors writes each edge's OlderVisitorFile. It must follow State.
+// IssueOlderVisitors writes each edge's OlderVisitorFile, and keeps a visitor for the signer and later edges. It must follow State.
 func (c Cluster) IssueOlderVisitors(older *pki.Authority) error {
 	replaced, err := c.Replaces()
+	if err == nil {
+		err = c.KeepVisitor(older)
+	}
 	for place := 0; place < len(c.Edges) && err == nil; place++ {
 		var visitor *pki.Credential
 		if visitor, err = older.For(c.ID).Issue(pki.Identity{Name: c.EdgeName(place), Role: pki.RoleEdge, Replaces: replaced}); err == nil {

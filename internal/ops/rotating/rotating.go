@@ -195,6 +195,9 @@ func (r *Rotator) Retire(ctx context.Context) error {
 	case pki.Introducing:
 		return errors.New(`not every node trusts the new authority yet; run "harrowgate authority rotate" again`)
 	case pki.Renewing, pki.Retiring:
+		if err := r.Cluster.KeepVisitor(a.At(pki.Rotation{Stage: pki.Introducing})); err != nil { // in that stage the old authority signs
+			return fmt.Errorf("nothing was retired, since the cluster that this one replaces could then not be stopped: %w", err)
+		}
 		if err := r.step(ctx, a.At(pki.Rotation{Stage: pki.Retiring})); err != nil {
 			return err
 		}

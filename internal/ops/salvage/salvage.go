@@ -160,7 +160,7 @@ func (s source) furnish(successor config.Cluster) error {
 
 // bequeath gives a successor's folder the revocations and the edges' addresses of the old folders, and the statement if it is to replace their clusters.
 func (s source) bequeath(successor config.Cluster) error {
-	err := errors.Join(s.old.CopyRevocations(successor), successor.NoteEarlierSuccessors(s.earlierSuccessors()))
+	err := errors.Join(s.old.CopyRevocations(successor), s.old.BequeathVisitors(successor), successor.NoteEarlierSuccessors(s.earlierSuccessors()))
 	for _, c := range append([]config.Cluster{s.known()}, s.kin.real...) {
 		err = errors.Join(err, successor.NoteParentEdges(c.EdgesEver()))
 	}

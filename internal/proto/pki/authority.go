@@ -201,7 +201,7 @@ func (a *Authority) certify(key crypto.PublicKey, lifetime time.Duration, id Ide
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
-	if id.Role.serves() {
+	if id.Role.serves() && id.Name != VisitorName {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 		template.DNSNames = []string{id.Role.ServerName()}
 		for _, host := range hosts {

@@ -14,6 +14,9 @@ import (
 // MaxReplaced bounds Identity.Replaces.
 const MaxReplaced = 8
 
+// VisitorName is that of an edge's credential that only shows a statement in handshakes. It is not valid for a server, so it cannot pose as an edge.
+const VisitorName = "visitor"
+
 // MaxStatement bounds a statement's bytes.
 const MaxStatement = 8 << 10
 
