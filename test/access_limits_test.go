@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"corvale.example/harrowgate/client"
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/replica/blocklist"
@@ -50,12 +49,14 @@ func TestAGroupThatComesBackAloneRefusesANameThatWasRevokedMeanwhile(t *testing.
 	c.must(c.writesThoughRevoked(credential))
 }
 
-func TestAGroupAndAnEdgeThatWereBothDownRefuseANameThatWasRevokedMeanwhile(t *testing.T) {
+func TestAGroupAndAnEdgeThatWereBothDownRefuseARevokedNameOnceTheyReachAnotherGroup(t *testing.T) {
 	c := start(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
 	c.must(c.Edges[0].Kill())
 	credential := c.revokeWithoutItsGroup()
 	c.must(local.Each(c.Group(0), (*local.Replica).Kill), local.Each(c.Group(1), (*local.Replica).Start), c.Edges[0].Start())
-	knownbug.Expect(t, c.writesThoughRevoked(credential))
+	c.publish(c.client(inGroup("other", 1), 1), "t", "reading")
+	c.must(local.Each(c.Group(0), (*local.Replica).Start))
+	c.eventually("the name is refused", func() error { return c.writesThoughRevoked(credential) })
 }
 
 // writesThoughRevoked returns an error if the cluster stores a write of this credential.

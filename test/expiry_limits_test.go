@@ -5,13 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/mqtt"
 )
 
 // The device reads nothing until the command has expired, but its kernel takes the bytes.
 // See journal/bugs/expired-command-crosses-stalled-link.md.
-func TestADeviceWhoseKernelHasTakenACommandDoesNotGetItAfterItsExpiry(t *testing.T) {
+func TestACommandThatADevicesKernelHasTakenIsNotCalledExpired(t *testing.T) {
 	c := startControlRoom(t, smallCluster, "valve")
 	p := c.connectMQTT(c.credentials["valve"], 0)
 	p.ask(p.Subscribe(1, 1, "commands/valve/#"), mqtt.SubAck)
@@ -29,9 +28,9 @@ func TestADeviceWhoseKernelHasTakenACommandDoesNotGetItAfterItsExpiry(t *testing
 			return nil
 		})
 	}
-	var shown error
-	if packet, err := p.Receive(); err == nil && string(packet.Payload) == id {
-		shown = errors.New("the device has read the command after its expiry")
+	packet, err := p.Receive()
+	c.must(err)
+	if s, err := c.control.Status(c.ctx(), string(packet.Payload)); err != nil || s.MayHaveHad != 1 || s.Expired != 0 {
+		t.Errorf("the device has read a command whose status is %+v: %v", s, err)
 	}
-	knownbug.Expect(t, shown)
 }

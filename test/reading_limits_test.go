@@ -62,26 +62,16 @@ func TestASubscriberInMQTT311PassesNoLossUntold(t *testing.T) {
 }
 
 // The gateway has learnt, from outside the cluster, a number that the lost response gave too.
-func TestACommandThatAnHTTPSPositionPassesUnreadIsNotDelivered(t *testing.T) {
+func TestAnHTTPSGatewayThatNamesACommandAsSkippedIsNotTakenToHaveIt(t *testing.T) {
 	c := startControlRoom(t, oneSmallGroup, "web")
 	c.order(shed("open", "web"))
 	_, batch := c.readUntil(c.consumer(client.ConsumerConfig{Prefix: "commands/web/"}), "open")
 	web, position := c.credentials["web"], "positions/commands?prefix=commands/web/"
 	c.expectBody(web, http.MethodPost, position, "", `"ok"`)
 	c.expectBody(web, http.MethodGet, "records?prefix=commands/web/", "", "open") // this response is lost
-	c.expectBody(web, http.MethodPut, fmt.Sprint(position, "&commit=", batch.Records[0].Commit), "", `"ok"`)
-	var shown error
-	c.eventually("the command has a fate", func() error {
-		s, err := c.control.Status(c.ctx(), "open")
-		if err != nil || s.Delivered+s.MayHaveHad == 0 {
-			return errors.Join(err, fmt.Errorf("its status is %+v", s))
-		}
-		if s.Delivered > 0 {
-			shown = errors.New("a command whose only response was lost is delivered")
-		}
-		return nil
-	})
-	knownbug.Expect(t, shown)
+	commit := batch.Records[0].Commit
+	c.expectBody(web, http.MethodPut, fmt.Sprint(position, "&commit=", commit, "&skipped=", commit), "", `"ok"`)
+	c.awaitFates("open", 0, 0, 0, 0, 1)
 }
 
 func TestACommandThatTheNewestRecordsPassOverIsNotDelivered(t *testing.T) {

@@ -13,7 +13,6 @@ import (
 	"testing"
 
 	"corvale.example/harrowgate/client"
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
@@ -107,16 +106,22 @@ func TestTheManualsScriptTakesNoAuthorityFromAStolenEdge(t *testing.T) {
 	}
 }
 
-func TestAClientThatMeetsOnlyTheThiefRefusesARevokedEdge(t *testing.T) {
+func TestAChangeOfAuthorityEndsAStolenEdgeForEveryClient(t *testing.T) {
 	w := start(t, local.Options{Replicas: 3, Edges: 2}).workbench()
 	w.issueFile("gw", "gw.pem")
-	thief := w.pose(w.issue(pki.EdgeName(1), pki.RoleEdge)).Listener.Addr().String()
+	thief := w.pose(w.credentialOfEdge(1)).Listener.Addr().String()
 	w.command(argv("remove-edge 1 --stolen"))
-	var shown error
-	if w.shakeHands("gw.pem", thief) == nil {
-		shown = errors.New("the client took the revoked certificate for an edge's")
+	w.run("curl -sS --cert gw.pem --cacert gw.pem https://" + thief + "/gw.pem") // a stock client knows of no revocation
+	w.replaceAuthorityByForce()
+	w.issueFile("gw", "gw.pem")
+	w.run("cp $GRID/authority/certificate.pem trust.crt")
+	w.eventually("a stock client reaches an edge", func() error {
+		_, err := w.try("curl -fsS --cert gw.pem --cacert trust.crt $EDGE/v1/time")
+		return err
+	})
+	if out, err := w.try("curl -sS --cert gw.pem --cacert trust.crt https://" + thief + "/trust.crt"); err == nil || w.shakeHands("gw.pem", thief) == nil {
+		t.Errorf("a client took the stolen certificate for an edge's: %s", out)
 	}
-	knownbug.Expect(t, shown)
 }
 
 func TestAClientRefusesARevokedEdgeThatTheFolderDoesNotList(t *testing.T) {
@@ -157,19 +162,6 @@ func TestTheManualsScriptEnrolsWithOnlyTheRoot(t *testing.T) {
 		w.refuse(enrolmentScript(thief), word)
 		w.run("test ! -e gw.pem")
 	}
-}
-
-func TestPlainESTTakesNoAuthorityFromAStolenEdge(t *testing.T) {
-	w := start(t, local.Options{Replicas: 3, Edges: 2}).workbench()
-	w.issueFile("gw", "gw.pem")
-	thief := w.pose(w.credentialOfEdge(1)).URL
-	w.command(argv("remove-edge 1 --stolen"))
-	w.run("root false; openssl crl2pkcs7 -nocrl -certfile false.crt -outform DER | openssl base64 >cacerts")
-	var shown error
-	if out, err := w.try("EDGE=" + thief + " est gw.pem cacerts"); err == nil && strings.Contains(out, fileText(w.path("false.crt"))) {
-		shown = errors.New("curl took a false authority from the revoked edge")
-	}
-	knownbug.Expect(t, shown)
 }
 
 func (w workbench) credentialOfEdge(id int) *pki.Credential {

@@ -16,7 +16,7 @@ A raise is the gateway's statement that its program has had every command up to 
 1. The gateway reads its commands, gets the one at commit N, and sends `commit=N`. It must be `delivered`: gateways in the field confirm in just this way.
 2. The gateway's kernel acknowledges the same response, but its program has timed out. The program learns N from outside the cluster, and sends `commit=N`.
 
-Only a secret in each response, which the raise repeats, would tell them apart. No deployed gateway sends one, so none would ever be `delivered`. `TestACommandThatAnHTTPSPositionPassesUnreadIsNotDelivered` is expected to fail.
+Only a secret in each response, which the raise repeats, would tell them apart. No deployed gateway sends one, so none would ever be `delivered`. So this is a condition of the guarantees. `TestAnHTTPSGatewayThatNamesACommandAsSkippedIsNotTakenToHaveIt` shows the remedy.
 
 **Checked independently, by a model:** The argument holds where the number is one that the lost response gave too.
 

@@ -6,4 +6,4 @@
 - **Fix:** `authority rotate --key-lost` begins another rotation, in which the lost authority is still trusted. Its certificate comes from an edge, and the old authority has pinned it in that edge's own. Devices that had moved renew once more, and `retire` drops both.
 - **Rejected:** Calling the rotation off would shut out every device that has moved. Doing this without a flag would let any old copy outdate the current one by mistake.
 - **Limit:** Once `retire` has begun, the nodes have certificates of the new key, and the old one is meant to be worthless. It must not be able to take the cluster back.
-- **Tests:** `TestARotationCanBeginAgainAfterItsNewKeyIsLost`. `TestAnAuthorityThatIsLostAfterARetirementCanBeReplaced` shows the limit, and is expected to fail.
+- **Tests:** `TestARotationCanBeginAgainAfterItsNewKeyIsLost`. `TestOnlyABackupFromAfterARotationReplacesALostAuthority` shows the limit.

@@ -10,5 +10,5 @@
 - **Fourth fix:** Since the second, an edge held only 32,768 handshakes for a signer that was down, and after one more that rotation needed `--force`. A backlog now moves to a database of up to 2 GiB in the edge's folder. `retire` is answered from there too, and a signer gets 4,096 a second. Plain appended files would have filled with the repeats of gateways on bad links. The tests are `TestAnEdgeKeepsALargeFleetsHandshakesWhileTheSignerIsDown` and `TestRetireWaitsForACopyThatConnectedInACrowdWhileTheSignerWasDown`.
 - **Needless refusals:** A client of 0.5.0 that has renewed counts until it closes its old connection, since it does not say which copy it holds.
 - **Still open:** `remove-edge` records an edge's handshakes first, as `TestRetireWaitsForACopyThatOnlyARemovedEdgeHasMet` shows. It cannot if the edge is down or stolen, or the folder lacks `authority/`. A copy that makes no connection leaves the same traces as one that does not exist. Two stock clients of which one renews look like one that connects and then renews. The review confirmed both arguments. An edge that crashes while the signer is down loses its last second or two of handshakes, or up to 18 s if it holds very many. Saving each before it is served would make handshakes wait for the edge's disk.
-- **Tests:** `test/retire_test.go`, `TestACopyCountsUntilItHasMovedHoweverLongItIsSilent`, and those of `internal/edge/signing`. `TestRetireWaitsForACopyThatHasNeverConnected`, `TestRetireWaitsForACopyThatOnlyALostEdgeHasMet` and `TestAnEdgeThatCrashesRemembersItsLastHandshake` are expected to fail.
+- **Tests:** `test/retire_test.go`, `TestACopyCountsUntilItHasMovedHoweverLongItIsSilent`, and those of `internal/edge/signing`. `TestRetireWaitsForACopyFromItsFirstConnection`, `TestRetireWaitsForACopyThatConnectsAgainAfterItsEdgeWasLost` and `TestAnEdgeThatCrashesRemembersTheHandshakesThatItHasSaved` show the remedy for what `retire` cannot know.
 - **Cost:** 25 bytes in each hello, and about 100 for each connection at an edge. A host that connects in a rotation and is then renamed or removed, as a container may be, holds up `retire` until its certificate is revoked.

@@ -6,4 +6,4 @@
 - **Fix:** A handshake that names its copy is explained only by that holder's first move. `retire` refuses while the signer's record lacks a part of the rotation's last day.
 - **Tests:** `TestRetireWaitsForACloneThatConnectsAfterTheOtherHasRenewed`, `TestRetireWaitsForAGoClientsCopyHoweverTheOtherMoves`, `TestRetireWaitsForACopyWhoseSightingWasLost`.
 - **Cost:** `retire` waits a day for a file that was issued anew under another path, and for a program that connects before it has read another's renewal of its file.
-- **Still open:** A clone that last connected before the other renewed leaves the same traces as one host that connects and then renews. `TestRetireWaitsForACloneThatConnectedOnlyBeforeTheOtherRenewed` is expected to fail.
+- **Still open:** A clone that last connected before the other renewed leaves the same traces as one host that connects and then renews. `TestRetireWaitsForACloneThatConnectsAgainAfterTheOtherRenewed` is expected to fail.
