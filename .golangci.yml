@@ -37,7 +37,7 @@ linters:
         # The simulator drives these, and replicas must not differ by what lies outside the log.
         cores:
           files:
-            - "**/internal/proto/wire/*.go"
+            - "**/internal/proto/{wire,rule}/*.go"
             - "**/internal/replica/*.go"
             - "**/internal/replica/vsr/*.go"
             - "**/internal/replica/clock/*.go"
@@ -78,7 +78,7 @@ linters:
             - { pkg: syscall, desc: a core does no I/O }
             - { pkg: crypto/rand, desc: a core is given its randomness }
         state-machine:
-          files: ["**/internal/replica/{broker,capacity,fates,lineup,mqttsessions,offsets,presence,retained}/*.go", "**/internal/gateway/*.go", "!$test"]
+          files: ["**/internal/replica/{broker,apply,checkpoint,limits,lineage,topiclog,revocations,dates,tags,capacity,fates,lineup,mqttsessions,offsets,presence,retained}/*.go", "**/internal/gateway/*.go", "!$test"]
           deny:
             - { pkg: math/rand, desc: its state depends only on its inputs }
             - { pkg: runtime, desc: its state depends only on its inputs }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -33,7 +34,7 @@ const foreignShown = 24 * time.Hour
 
 // coldSkip is vsr.Config.ColdSkip. The numbers follow the clock without its jumps, which a restore can take back.
 func (n *Node) coldSkip(head vsr.Header) (numbers wire.Commit, clock uint64) {
-	if wire.Format(head.Format) < wire.Format3 {
+	if !wire.Format(head.Format).Has(rule.SkippedNumbers) {
 		return 0, 0
 	}
 	n.doubt.backupDue = n.host.Now() + backupPatience

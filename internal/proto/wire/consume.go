@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+
+	"corvale.example/harrowgate/internal/proto/rule"
 )
 
 // PositionOp is what a Position does. Each may be repeated safely.
@@ -100,7 +102,7 @@ func (m *Position) Format() Format {
 // A holder that is wholly random, or many days old, may seem later than any other. A sender that can outbid
 // it gives way to half of all holders, and any other only to those that began within 2^20 ms after it.
 func (m *Position) GivesWayTo(holder uint64, format Format) bool {
-	outbids := m.Made == MadeToOutbid && format >= Format4 && holder != Nobody
+	outbids := m.Made == MadeToOutbid && format.Has(rule.Outbidding) && holder != Nobody
 	return m.Late && m.Precedes(holder) && (outbids || holder-m.Holder < 1<<52)
 }
 

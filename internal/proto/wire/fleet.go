@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+
+	"corvale.example/harrowgate/internal/proto/rule"
 )
 
 // A fleet command is one payload for a fixed list of gateways, whose fates the cluster tracks. It is sent
@@ -409,7 +411,7 @@ func SkipOver(reader uint64, prefix []byte, r CommitRange) HandOver {
 
 // Skipped returns what h reports, if SkipOver has made it.
 func (h HandOver) Skipped(format Format) (_ SkippedRead, ok bool) {
-	if format < Format6 || h.Len() != 2 || h.At(0).Commit&skippedMark == 0 || h.At(0).Listed {
+	if !format.Has(rule.FleetSkips) || h.Len() != 2 || h.At(0).Commit&skippedMark == 0 || h.At(0).Listed {
 		return SkippedRead{}, false
 	}
 	return SkippedRead{h.At(0).Reader, CommitRange{h.At(0).Commit &^ skippedMark, h.At(1).Commit &^ skippedMark}, h.At(1).Reader}, true

@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"corvale.example/harrowgate/internal/proto/mqtt"
+	"corvale.example/harrowgate/internal/proto/rule"
 )
 
 // From format 3 on, an edge logs what an MQTT client does as submits that have an
@@ -43,9 +44,9 @@ const RefusedMQTTTag = 64
 // MQTTHeldLimit bounds a session's held packet ids, with those that earlier connections have left.
 func MQTTHeldLimit(format Format) int {
 	switch {
-	case format < Format4:
+	case !format.Has(rule.MQTTHolds240IDs):
 		return MaxMQTTHeld
-	case format < Format5:
+	case !format.Has(rule.MQTTHolds1024IDs):
 		return 15 * MaxMQTTHeld
 	}
 	return 64 * MaxMQTTHeld
@@ -215,7 +216,7 @@ func (m *MQTTCommand) Decode(s *Submit) error { return m.DecodeIn(LatestFormat, 
 func (m *MQTTCommand) DecodeIn(format Format, s *Submit) error {
 	c := NewCursor(s.MQTT)
 	flags, mostMarks := c.U8(), MaxMQTTMarks
-	if format < Format4 {
+	if !format.Has(rule.MQTTConnectionTracking) {
 		flags, mostMarks = flags&(mqttChecks-1), 0
 	}
 	*m = MQTTCommand{Subscribes: flags&4 != 0, Released: m.Released[:0], IDs: m.IDs[:0], Tags: m.Tags[:0]}
@@ -230,16 +231,16 @@ func (m *MQTTCommand) DecodeIn(format Format, s *Submit) error {
 	if flags&128 != 0 {
 		m.Expiry = c.U32()
 	}
-	if format >= Format5 && c.Len() > 0 && c.b[0] == mqttExtended {
+	if format.Has(rule.MQTTTags) && c.Len() > 0 && c.b[0] == mqttExtended {
 		c.U8()
 		m.Label = string(c.Text())
 		for range c.U8() {
 			m.Tags = append(m.Tags, c.Varint())
 		}
 	}
-	if format >= Format5 {
+	if format.Has(rule.MQTTWills) {
 		m.decodeWatched(&c)
-		m.Reopens = m.Reopens && format >= Format6
+		m.Reopens = m.Reopens && format.Has(rule.MQTTPresentAfterSalvage)
 		m.decodeOutbox(format, &c)
 	}
 	for _, ids := range [...]*[]uint16{&m.Released, &m.IDs} {

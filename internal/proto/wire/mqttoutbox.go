@@ -3,6 +3,8 @@ package wire
 import (
 	"encoding/binary"
 	"slices"
+
+	"corvale.example/harrowgate/internal/proto/rule"
 )
 
 // The limits of an MQTTOutbox.
@@ -254,7 +256,7 @@ func (m *MQTTCommand) appendOutbox(b []byte) []byte {
 }
 
 func (m *MQTTCommand) decodeOutbox(format Format, c *Cursor) {
-	if m.Sends = c.Len() > 0 && (c.b[0] == mqttSendsPlain || c.b[0] == mqttSendsRevised && format >= Format6); m.Sends {
+	if m.Sends = c.Len() > 0 && (c.b[0] == mqttSendsPlain || c.b[0] == mqttSendsRevised && format.Has(rule.MQTTRevisedOutbox)); m.Sends {
 		m.MQTTOutbox = c.outbox(c.U8() == mqttSendsRevised)
 	}
 }

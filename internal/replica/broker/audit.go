@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/apply"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
@@ -76,7 +77,7 @@ func (t *auditTrail) add(r wire.Record) {
 
 // | dropped | first offset | count | commit | time 8 | operator | payload |...
 var auditSection = section{
-	Name: "audit", Since: wire.Format5,
+	Name: "audit", Since: rule.AuditTrail,
 	Capture: func(b *Broker) checkpoint.Image {
 		records, dropped := slices.Clip(b.trail.Records), b.trail.Dropped
 		if len(records) == 0 {

@@ -2,6 +2,7 @@ package broker
 
 import (
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/apply"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
@@ -74,7 +75,7 @@ func (t *bindings) bind(entry *apply.Entry) {
 
 // | count | key 16 | device 16 | issued 8 |..., in the order in which the names were first bound
 var bindingsSection = section{
-	Name: "bindings", Since: wire.Format6,
+	Name: "bindings", Since: rule.Bindings,
 	Capture: func(b *Broker) checkpoint.Image {
 		if b.bindings.byName.Len() == 0 {
 			return checkpoint.Image{}

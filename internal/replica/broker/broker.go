@@ -16,6 +16,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/base/tablehook"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/answer"
 	"corvale.example/harrowgate/internal/replica/apply"
@@ -197,23 +198,23 @@ func (b *Broker) command(part *Part) {
 		b.submit(out)
 	case kind == wire.KindClose:
 		b.close(out)
-	case kind == wire.KindBarrier && b.entry.Format >= wire.Format2:
+	case kind == wire.KindBarrier && b.entry.Format.Has(rule.Barriers):
 		barrier(out, b.entry.At)
-	case kind == wire.KindMQTTExpired && b.entry.Format >= wire.Format4:
+	case kind == wire.KindMQTTExpired && b.entry.Format.Has(rule.MQTTSessionExpiry):
 		b.mqttExpired(out)
-	case kind == wire.KindMQTTPositions && b.entry.Format >= wire.Format5:
+	case kind == wire.KindMQTTPositions && b.entry.Format.Has(rule.MQTTPositionListing):
 		b.topicLog.ListMQTTPositions(out)
-	case kind == wire.KindMQTTLease && b.entry.Format >= wire.Format5:
+	case kind == wire.KindMQTTLease && b.entry.Format.Has(rule.MQTTWills):
 		b.renewMQTTLease(out)
-	case kind == wire.KindMQTTRetained && b.entry.Format >= wire.Format5:
+	case kind == wire.KindMQTTRetained && b.entry.Format.Has(rule.MQTTRetained):
 		b.listRetained(out)
 	case kind == wire.KindPosition:
 		b.topicLog.RunPosition(out)
-	case kind == wire.KindFleet && b.entry.Format >= wire.Format5:
+	case kind == wire.KindFleet && b.entry.Format.Has(rule.FleetCommands):
 		b.fleetRequest(out)
-	case kind == wire.KindHandOver && b.entry.Format >= wire.Format5:
+	case kind == wire.KindHandOver && b.entry.Format.Has(rule.FleetCommands):
 		b.handOver(out)
-	case kind == wire.KindKafka && b.entry.Format >= wire.Format5:
+	case kind == wire.KindKafka && b.entry.Format.Has(rule.Kafka):
 		b.topicLog.RunKafka(out)
 	case kind >= wire.KindBroker:
 		if err := b.control(); err != nil {

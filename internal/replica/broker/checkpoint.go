@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
 	"corvale.example/harrowgate/internal/replica/limits"
@@ -60,7 +61,7 @@ func (b *Broker) Snapshot() *Snapshot {
 	for _, part := range strandSections(b.entry.Format) {
 		s.strands = append(s.strands, part.Capture(b))
 	}
-	if b.entry.Format >= wire.Format2 {
+	if b.entry.Format.Has(rule.CheckpointSections) {
 		s.sections = b.captureSections()
 	}
 	return s
@@ -122,7 +123,7 @@ func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
 	for _, im := range s.fixed {
 		im.Write(e)
 	}
-	if s.format >= wire.Format2 {
+	if s.format.Has(rule.CheckpointSections) {
 		writeSections(e, s.sections)
 	}
 	return e.Flush()
@@ -159,7 +160,7 @@ func (b *Broker) load(r *bufio.Reader) error {
 		d.Fail("it does not start with %q", checkpointMagic)
 	}
 	format := d.Uint()
-	steps := format&stepsFlag != 0 && format&^stepsFlag >= uint64(wire.Format4)
+	steps := format&stepsFlag != 0 && wire.Format(format&^stepsFlag).Has(rule.CommitNumbersAsSteps)
 	if steps {
 		format &^= stepsFlag
 	}
@@ -175,10 +176,10 @@ func (b *Broker) load(r *bufio.Reader) error {
 			part.Load(b, d)
 		}
 	}
-	if d.Err() == nil && b.entry.Format >= wire.Format2 {
+	if d.Err() == nil && b.entry.Format.Has(rule.CheckpointSections) {
 		b.loadSections(d)
 	}
-	if d.Err() == nil && b.entry.Format >= wire.Format2 {
+	if d.Err() == nil && b.entry.Format.Has(rule.CheckpointSections) {
 		b.topicLog.FinishLoad(d)
 	}
 	if d.Err() != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/limits"
 	"corvale.example/harrowgate/internal/replica/revocations"
@@ -131,7 +132,7 @@ func (b *Broker) control() error {
 	case cmd.Kind == kindFull && c.Len() == 1:
 		b.table.SetFrozen(c.U8() != 0)
 		return nil
-	case cmd.Kind == kindShutOut && b.entry.Format >= wire.Format6 && c.Len() == 0:
+	case cmd.Kind == kindShutOut && b.entry.Format.Has(rule.MQTTShutOut) && c.Len() == 0:
 		b.shutOut()
 		return nil
 	case cmd.Kind == kindRevoke && c.Len() == 8:
@@ -151,38 +152,38 @@ func (b *Broker) control() error {
 		return nil
 	case cmd.Kind == kindDropConsumer:
 		return b.topicLog.DropPosition(string(cmd.Name), string(cmd.Body))
-	case cmd.Kind == kindDropTopics && b.entry.Format >= wire.Format2 && c.Len() > 0:
+	case cmd.Kind == kindDropTopics && b.entry.Format.Has(rule.TopicDeletion) && c.Len() > 0:
 		return b.topicLog.DropTopics(string(cmd.Body[1:]), cmd.Body[0] != 0)
-	case cmd.Kind == kindFollow && b.entry.Format >= wire.Format3 && c.Len() >= followHeadSize:
+	case cmd.Kind == kindFollow && b.entry.Format.Has(rule.GatewayHolds) && c.Len() >= followHeadSize:
 		return b.follow(cmd.Body)
-	case cmd.Kind == kindKeep && b.entry.Format >= wire.Format2 && c.Len() >= keepHeadSize:
+	case cmd.Kind == kindKeep && b.entry.Format.Has(rule.ReleaseByTopic) && c.Len() >= keepHeadSize:
 		return b.topicLog.Keep(c.Commit(), c.Commit(), cmd.Body[keepHeadSize:])
-	case (cmd.Kind == kindSkipped || cmd.Kind == kindMargin) && b.entry.Format >= wire.Format5 && c.Len() == 8:
+	case (cmd.Kind == kindSkipped || cmd.Kind == kindMargin) && b.entry.Format.Has(rule.CountedClockJumps) && c.Len() == 8:
 		b.setTiming(cmd.Kind, c.U64())
 		return nil
-	case cmd.Kind == kindLead && b.entry.Format >= wire.Format3 && c.Len() == 8:
+	case cmd.Kind == kindLead && b.entry.Format.Has(rule.ClockLead) && c.Len() == 8:
 		b.dates.SetLead(int64(c.U64()))
 		return nil
-	case cmd.Kind == kindBranch && b.entry.Format >= wire.Format4 && c.Len() == 16:
+	case cmd.Kind == kindBranch && b.entry.Format.Has(rule.HistoryBranches) && c.Len() == 16:
 		b.lineage.Branch(wire.Commit(c.U64()), wire.Commit(c.U64()))
 		return nil
-	case cmd.Kind == kindRestored && b.entry.Format >= wire.Format4 && c.Len() == 8:
+	case cmd.Kind == kindRestored && b.entry.Format.Has(rule.RestoreNotice) && c.Len() == 8:
 		b.restored(wire.Commit(c.U64()))
 		return nil
-	case cmd.Kind >= kindBeginHistory && cmd.Kind <= kindConfirmDisks && b.entry.Format >= wire.Format5, cmd.Kind == kindRemakeMQTT && b.entry.Format >= wire.Format6:
+	case cmd.Kind >= kindBeginHistory && cmd.Kind <= kindConfirmDisks && b.entry.Format.Has(rule.ExplicitRestores), cmd.Kind == kindRemakeMQTT && b.entry.Format.Has(rule.MQTTRemadePositions):
 		return b.historyCommand()
-	case cmd.Kind >= kindDecide && cmd.Kind <= kindAdoptRevocation && b.entry.Format >= wire.Format5:
+	case cmd.Kind >= kindDecide && cmd.Kind <= kindAdoptRevocation && b.entry.Format.Has(rule.Directory):
 		return b.directoryCommand()
-	case (cmd.Kind == kindGrow || cmd.Kind == kindFirstLimits) && b.entry.Format >= wire.Format5:
+	case (cmd.Kind == kindGrow || cmd.Kind == kindFirstLimits) && b.entry.Format.Has(rule.GrowingLimits):
 		return b.growthCommand()
-	case cmd.Kind >= kindPlan && cmd.Kind <= kindFork && b.entry.Format >= wire.Format5:
+	case cmd.Kind >= kindPlan && cmd.Kind <= kindFork && b.entry.Format.Has(rule.Lineups):
 		return b.lineupCommand()
-	case cmd.Kind >= kindPlanSplit && cmd.Kind <= kindAdoptMap && b.entry.Format >= wire.Format5:
+	case cmd.Kind >= kindPlanSplit && cmd.Kind <= kindAdoptMap && b.entry.Format.Has(rule.Splits):
 		return b.splitCommand()
-	case cmd.Kind == kindBind && b.entry.Format >= wire.Format6 && c.Len() == bindSize:
+	case cmd.Kind == kindBind && b.entry.Format.Has(rule.Bindings) && c.Len() == bindSize:
 		b.bindings.bind(b.entry)
 		return nil
-	case cmd.Kind == kindAudit && b.entry.Format >= wire.Format5:
+	case cmd.Kind == kindAudit && b.entry.Format.Has(rule.AuditTrail):
 		return b.trail.record(b.entry, b.dates.Date())
 	case cmd.Kind > kindDisown:
 		b.stopAtUnknown()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
 	"corvale.example/harrowgate/internal/replica/directory"
@@ -114,7 +115,7 @@ func (b *Broker) enact(facts []directory.Fact) error {
 
 // | count | commit | fact |..., by key
 var directorySection = section{
-	Name: "directory", Since: wire.Format5,
+	Name: "directory", Since: rule.Directory,
 	Capture: func(b *Broker) checkpoint.Image {
 		facts := b.directory.Facts()
 		if len(facts) == 0 {

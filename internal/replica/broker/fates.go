@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/apply"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
@@ -243,7 +244,7 @@ const reviewEvery, reviewsPerStep = 10 * time.Microsecond, 4
 // reviewFates tells the table an entry's time, and gives the entry's share of the work to a review of fleet commands' recipients.
 func (b *Broker) reviewFates(elapsed time.Duration, empty bool) {
 	steps := b.fleetSteps
-	if b.entry.Format < wire.Format6 {
+	if !b.entry.Format.Has(rule.FleetReviewYields) {
 		steps = 0
 	}
 	if b.fleetSteps = 0; b.fates.Empty() {
@@ -260,7 +261,7 @@ func (b *Broker) reviewFates(elapsed time.Duration, empty bool) {
 }
 
 var fleetSection = section{
-	Name: "fleet", Since: wire.Format5, Share: 1,
+	Name: "fleet", Since: rule.FleetCommands, Share: 1,
 	Capture: func(b *Broker) checkpoint.Image {
 		if s := b.fates.Snapshot(b.entry.Format); s != nil {
 			return checkpoint.Image{Write: s.Encode}

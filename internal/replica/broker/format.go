@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"corvale.example/harrowgate/internal/base/tablehook"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -17,10 +18,11 @@ func (b *Broker) Err() error { return b.err }
 
 // enterFormat takes the state through each format up to that of the entry being applied.
 func (b *Broker) enterFormat(format wire.Format) {
-	if (b.entry.Format == wire.Format2 || b.entry.Format == wire.Format3) && format >= wire.Format6 {
+	old := b.entry.Format
+	if old.Has(rule.ReleaseByTopic) && !old.Has(rule.UnsureRegisterKeepsRecords) && format.Has(rule.AwaitedRegister) {
 		b.topicLog.AwaitRegister()
 	}
-	if b.entry.Format >= wire.Format2 && b.entry.Format < wire.Format5 && format >= wire.Format6 { // format 1 had no deadlines
+	if old.Has(rule.Deadlines) && !old.Has(rule.CountedClockJumps) && format.Has(rule.FarDeadlines) {
 		b.dates.AllowForUpgradeStop()
 	}
 	for b.entry.Format < min(format, wire.LatestFormat) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
 	"corvale.example/harrowgate/internal/replica/lineup"
@@ -71,7 +72,7 @@ func changeLineups(lineups *lineup.State, splits *lineup.Splits, op vsr.Op, cmd 
 }
 
 var lineupSection = section{
-	Name: "lineups", Since: wire.Format5,
+	Name: "lineups", Since: rule.Lineups,
 	Capture: func(b *Broker) checkpoint.Image {
 		s := b.lineups
 		if s == (lineup.State{}) {

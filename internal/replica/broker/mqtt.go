@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/answer"
 	"corvale.example/harrowgate/internal/replica/apply"
@@ -20,14 +21,14 @@ func (b mqttHost) Now() mqttsessions.Moment {
 	now := mqttsessions.Moment{
 		Format: b.entry.Format, Commit: b.entry.Commit, Time: b.entry.Time, LeaseClock: b.table.Clock(), DiskFull: b.table.Frozen(), Receipts: b.limits.Current().Receipts,
 	}
-	if began := b.lineage.Began(); began != 0 && b.entry.Format >= wire.Format6 {
+	if began := b.lineage.Began(); began != 0 && b.entry.Format.Has(rule.MQTTExpiryFromRestore) {
 		now.Restored, now.SinceRestore = wire.SessionID(began+1), b.lineage.SinceRestore()
 	}
 	return now
 }
 
 func (b mqttHost) Write(at wire.Commit, connection wire.SessionID, i int) (value uint64, refused bool) {
-	if b.entry.Submit.Writes[i].Headers.IsMQTTRetained() && b.entry.Format >= wire.Format5 {
+	if b.entry.Submit.Writes[i].Headers.IsMQTTRetained() && b.entry.Format.Has(rule.MQTTRetained) {
 		return b.writeRetained(at, connection, i)
 	}
 	return b.write(at, connection, i)
@@ -118,7 +119,7 @@ func (b *Broker) ForgetfulClients(most int) (count int, fullest []mqttsessions.F
 }
 
 var mqttSection = section{
-	Name: "mqtt", Since: wire.Format3, Share: 6,
+	Name: "mqtt", Since: rule.MQTTSessions, Share: 6,
 	Capture: func(b *Broker) checkpoint.Image {
 		write, release := b.mqtt.Capture(b.entry.Format)
 		return checkpoint.Image{Write: write, Release: release}

@@ -2,6 +2,7 @@ package broker
 
 import (
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/apply"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
@@ -16,7 +17,7 @@ const expireWhenFull = 256
 func (b mqttHost) writeRetained(at wire.Commit, connection wire.SessionID, i int) (value uint64, refused bool) {
 	name, w := b.entry.Command.Name, &b.entry.Submit.Writes[i]
 	isWill := b.entry.Submit.First == wire.MQTTWillRequest
-	hasRoom := isWill && b.entry.Format >= wire.Format6 || b.lastValues.HasRoom(name, w, isWill) // see HasRoomFor
+	hasRoom := isWill && b.entry.Format.Has(rule.MQTTWillsAlwaysStored) || b.lastValues.HasRoom(name, w, isWill) // see HasRoomFor
 	if len(w.Topic)+len(w.Headers)+len(w.Payload) > wire.MaxMQTTRetained || !hasRoom {
 		b.lastValues.Expire(b, expireWhenFull)
 		return wire.RefusedMQTTRetained, true
@@ -32,7 +33,7 @@ func (b mqttHost) HasRecord(topic string, commit wire.Commit) bool {
 }
 
 func (b mqttHost) Date() int64 {
-	if b.entry.Format < wire.Format6 {
+	if !b.entry.Format.Has(rule.MQTTDatedRetained) {
 		return 0
 	}
 	return b.dates.Date().UnixNano()
@@ -50,7 +51,7 @@ func (b *Broker) listRetained(out *[]byte) {
 }
 
 var retainedSection = section{
-	Name: "retained", Since: wire.Format5,
+	Name: "retained", Since: rule.MQTTRetained,
 	Capture: func(b *Broker) checkpoint.Image { return checkpoint.Image{Write: b.lastValues.Capture(b.entry.Format)} },
 	Load:    func(b *Broker, d *flat.Decoder) { b.lastValues.Load(d, b.entry.Format) },
 }

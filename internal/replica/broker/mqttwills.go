@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
 	"corvale.example/harrowgate/internal/replica/presence"
@@ -69,7 +70,7 @@ func (b *Broker) HasDueWills() bool { return !b.table.Frozen() && b.mqtt.Presenc
 func (b *Broker) SweepingMQTT() bool { return b.mqtt.Presence.Busy() || b.lastValues.Sweeping() }
 
 var presenceSection = section{
-	Name: "presence", Since: wire.Format5,
+	Name: "presence", Since: rule.MQTTWills,
 	Capture: func(b *Broker) checkpoint.Image { return checkpoint.Image{Write: b.mqtt.Presence.Capture()} },
 	Load:    func(b *Broker, d *flat.Decoder) { b.mqtt.Presence.Load(d) },
 }

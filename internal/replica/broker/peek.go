@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/answer"
 	"corvale.example/harrowgate/session"
@@ -44,7 +45,7 @@ func (b *Broker) Peek(dst, commands []byte) []byte { return b.peek(dst, commands
 // PeekAsPrimary also lets barriers pass, and says where positions are. It is for a primary that has led since the commands were sent,
 // and has read the expiry clock since they came.
 func (b *Broker) PeekAsPrimary(dst, commands []byte, expiryClock uint64) []byte {
-	if b.entry.Format < wire.Format5 {
+	if !b.entry.Format.Has(rule.RecordExpiry) {
 		expiryClock = 0 // an edge of an earlier version could not read it
 	}
 	return b.peek(dst, commands, true, expiryClock)

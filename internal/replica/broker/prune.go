@@ -5,6 +5,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/base/tablehook"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/apply"
 	"corvale.example/harrowgate/internal/replica/capacity"
@@ -40,7 +41,7 @@ const pruneStep = 1024
 // beginPruning follows each change to what the group owns.
 func (b *Broker) beginPruning() {
 	next := pruning{stage: pruneTags, due: b.entry.Time + 2*b.limits.Current().Lease}
-	if b.entry.Format >= wire.Format6 {
+	if b.entry.Format.Has(rule.SplitKeepsExplainedTopics) {
 		next.explained = b.topicLog.ExplainedTopics()
 	}
 	b.pruning = next
@@ -99,7 +100,7 @@ func (o ownerTest) hasLeft(key *wire.Key, used uint64) bool {
 func (p pruning) encode(e *flat.Encoder, format wire.Format) {
 	e.Uints(uint64(p.stage), uint64(p.due))
 	p.sieve.Encode(e)
-	if format >= wire.Format6 {
+	if format.Has(rule.SplitKeepsExplainedTopics) {
 		e.Uint(uint64(p.explained))
 	}
 }
@@ -107,7 +108,7 @@ func (p pruning) encode(e *flat.Encoder, format wire.Format) {
 func decodePruning(d *flat.Decoder, format wire.Format) (p pruning) {
 	p.stage = pruneStage(d.AtMost("a stage of pruning", uint64(pruneVouchers)))
 	p.due, p.sieve = time.Duration(d.Uint()), flat.DecodeSieve(d)
-	if format >= wire.Format6 {
+	if format.Has(rule.SplitKeepsExplainedTopics) {
 		p.explained = int(d.AtMost("a number of topics", uint64(capacity.Largest()[capacity.Topics])))
 	}
 	return p
@@ -131,7 +132,7 @@ func (a *anchors) mayHave(key *wire.Key, used wire.Commit) bool {
 // note is called for each submit.
 func (a *anchors) note(entry *apply.Entry) {
 	w := entry.Step
-	if _, chosen := wire.ChosenGroup(w.Command.Name); !chosen && (w.Submit.MQTT == nil || w.Command.Gateway) || entry.Format < wire.Format5 || a.keys.Find(&w.Command.Key) != 0 {
+	if _, chosen := wire.ChosenGroup(w.Command.Name); !chosen && (w.Submit.MQTT == nil || w.Command.Gateway) || !entry.Format.Has(rule.Splits) || a.keys.Find(&w.Command.Key) != 0 {
 		return
 	}
 	if a.keys.Len() == maxAnchors {
@@ -142,7 +143,7 @@ func (a *anchors) note(entry *apply.Entry) {
 
 // | since | key 16... |
 var anchorsSection = section{
-	Name: "anchors", Since: wire.Format5,
+	Name: "anchors", Since: rule.Splits,
 	Capture: func(b *Broker) checkpoint.Image {
 		if b.anchors.since == 0 && b.anchors.keys.Len() == 0 {
 			return checkpoint.Image{}

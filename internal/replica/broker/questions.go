@@ -5,6 +5,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/question"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -48,7 +49,7 @@ func (b *Broker) mayAnswer(group int, q *question.Question) error {
 		return b.err
 	case b.entry.Commit < q.AtLeast || generation < q.Generation:
 		return question.ErrBehind
-	case b.entry.Format < wire.Format5:
+	case !b.entry.Format.Has(rule.DatedWriters):
 		return question.ErrFormat
 	case generation > q.Generation:
 		return question.ErrSplit

@@ -1,12 +1,15 @@
 package broker
 
-import "corvale.example/harrowgate/internal/proto/wire"
+import (
+	"corvale.example/harrowgate/internal/proto/rule"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
 
 // AppendRemake appends the command that gives an unfinished restore a name that it lacks, at the oldest record,
 // or replaces an older form of it. It leaves alone a name that has been made or deleted since the history began.
 func AppendRemake(dst []byte, n Name) []byte {
 	kind, body := kindRemakeName, []byte(nil)
-	if n.Format() >= wire.Format6 {
+	if n.Format().Has(rule.MQTTRemadePositions) {
 		kind, body = kindRemakeMQTT, append(le.AppendUint16(wire.AppendU64(nil, n.Root), uint16(len(n.Filter))), n.Filter...)
 	}
 	body = append(wire.AppendText(le.AppendUint16(body, n.Shares), n.Name), n.Prefix...)

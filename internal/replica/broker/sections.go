@@ -59,7 +59,7 @@ var sections = []section{
 
 func (b *Broker) captureSections() (images []checkpoint.Image) {
 	for _, s := range sections {
-		if b.entry.Format < s.Since || isStrand(&s, b.entry.Format) {
+		if !b.entry.Format.Has(s.Since) || isStrand(&s, b.entry.Format) {
 			continue
 		}
 		im := s.Capture(b)
@@ -89,7 +89,7 @@ func (b *Broker) loadSections(d *flat.Decoder) {
 	awaited := slices.DeleteFunc(slices.Clone(sections), func(s section) bool { return isStrand(&s, b.entry.Format) })
 	for range d.List("sections", uint64(len(sections))) {
 		name := string(checkpoint.Text(d))
-		at := slices.IndexFunc(awaited, func(s section) bool { return s.Name == name && s.Since <= b.entry.Format })
+		at := slices.IndexFunc(awaited, func(s section) bool { return s.Name == name && b.entry.Format.Has(s.Since) })
 		if at < 0 {
 			d.Fail("it has section %q, which this build does not read there", name)
 			return

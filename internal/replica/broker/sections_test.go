@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
 )
@@ -16,7 +17,7 @@ func TestALaterSectionIsOptionalAndKeptOutOfEarlierFormats(t *testing.T) {
 	t.Cleanup(func() { sections = known })
 	var held, loaded uint64
 	extended := append(slices.Clone(known), section{
-		Name: "novelty", Since: wire.Format3,
+		Name: "novelty", Since: rule.SkippedNumbers,
 		Capture: func(*Broker) checkpoint.Image {
 			if held == 0 {
 				return checkpoint.Image{}

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
 	"corvale.example/harrowgate/internal/replica/lineup"
@@ -146,7 +147,7 @@ func (b *Broker) disowned() bool {
 
 // | group | map | turn | pruning |; a map is empty if there is none
 var splitsSection = section{
-	Name: "splits", Since: wire.Format5,
+	Name: "splits", Since: rule.Splits,
 	Capture: func(b *Broker) checkpoint.Image {
 		s, p, format := b.splits, b.pruning, b.entry.Format
 		if s.Map == nil {

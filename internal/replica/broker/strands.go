@@ -8,6 +8,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/braid"
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
 )
@@ -21,7 +22,7 @@ import (
 const shareBytes = 64 << 10
 
 func isStrand(s *section, format wire.Format) bool {
-	return s.Share > 0 && format >= max(s.Since, wire.Format5)
+	return s.Share > 0 && format.Has(s.Since) && format.Has(rule.BraidedTables)
 }
 
 func strandSections(format wire.Format) []section {

@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/answer"
 	"corvale.example/harrowgate/internal/replica/apply"
@@ -70,7 +71,7 @@ func (b *Broker) write(at wire.Commit, id wire.SessionID, i int) (value uint64, 
 		return refusal, true
 	}
 	name := write.Topic
-	if wire.IsAudit(name) && b.entry.Format >= wire.Format5 {
+	if wire.IsAudit(name) && b.entry.Format.Has(rule.AuditTrail) {
 		return wire.RefusedForbidden, true
 	}
 	ref := b.topicOfWrite(i)

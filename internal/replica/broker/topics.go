@@ -4,6 +4,7 @@ import (
 	"iter"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/topiclog"
 )
@@ -35,7 +36,7 @@ func (h topicsHost) EndsHold(gateway string, issued uint64) bool {
 // A restore makes one all the same, for the client to find when it subscribes again.
 func (h topicsHost) LacksSubscription(position string) bool {
 	b, cmd := h.b, &h.b.entry.Command
-	return b.entry.Format >= wire.Format3 && !cmd.Gateway && cmd.Kind != kindRemakeMQTT && wire.IsMQTTPosition(position) && !b.mqtt.HasPosition(&cmd.Key, position)
+	return b.entry.Format.Has(rule.MQTTSessions) && !cmd.Gateway && cmd.Kind != kindRemakeMQTT && wire.IsMQTTPosition(position) && !b.mqtt.HasPosition(&cmd.Key, position)
 }
 
 // Floor is topiclog.State.Floor.

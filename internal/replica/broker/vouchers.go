@@ -3,6 +3,7 @@ package broker
 import (
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/apply"
 	"corvale.example/harrowgate/session"
@@ -11,12 +12,12 @@ import (
 // registration is the running submit's. From format 5 on, its nonce can ask for a voucher.
 func (b *Broker) registration(r *session.Registration) *session.Registration {
 	b.entry.Registration(r).Voucher = voucherAsked(b.entry)
-	r.Bars = b.entry.Format >= wire.Format6
+	r.Bars = b.entry.Format.Has(rule.BarredNonces)
 	return r
 }
 
 func voucherAsked(entry *apply.Entry) time.Duration {
-	if entry.Format < wire.Format5 {
+	if !entry.Format.Has(rule.Vouchers) {
 		return 0
 	}
 	return wire.VoucherTerm(&entry.Submit.Nonce)

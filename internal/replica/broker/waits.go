@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -39,7 +40,7 @@ func (l *leaseWaits) note(now time.Duration, credential *wire.Key, s *wire.Submi
 
 // waited returns how long the registration that is being probed has waited for a lease.
 func (b *Broker) waited() time.Duration {
-	if b.entry.Format < wire.Format6 {
+	if !b.entry.Format.Has(rule.LeaseWaits) {
 		return 0 // an edge of an earlier version could not read it
 	}
 	return b.leaseWaits.note(b.entry.Time, &b.entry.Command.Key, &b.entry.Submit)

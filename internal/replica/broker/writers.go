@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/apply"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
@@ -35,7 +36,7 @@ const (
 // sample counts the command that is running.
 func (w *writers) sample(entry *apply.Entry, retained uint64, floor wire.Commit) {
 	cmd := &entry.Command
-	if entry.Format < wire.Format3 {
+	if !entry.Format.Has(rule.WriterSamples) {
 		return
 	}
 	w.due -= int64(len(cmd.Name) + len(cmd.Body))
@@ -62,7 +63,7 @@ func (b *Broker) Unreleased() []Sample { return b.writers.after(b.topicLog.HeldF
 
 // The section is: | due | samples (commit, bytes, priority, name) |
 var writersSection = section{
-	Name: "writers", Since: wire.Format3,
+	Name: "writers", Since: rule.WriterSamples,
 	Capture: func(b *Broker) checkpoint.Image {
 		w := b.writers
 		return checkpoint.Image{Write: func(e *flat.Encoder) {

@@ -6,7 +6,7 @@ import (
 	"math"
 
 	"corvale.example/harrowgate/internal/base/flat"
-	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/proto/rule"
 )
 
 // A Section is the part of a checkpoint that holds one feature of a table of type T.
@@ -14,9 +14,9 @@ import (
 //	| name | what the feature writes |
 type Section[T any] struct {
 	Name string
-	// Since is the format that added the section, if that was after format 2. Such
+	// Since is the rule that added the section, if that was after format 2. Such
 	// a section is optional: a checkpoint that lacks it leaves its state zero.
-	Since wire.Format
+	Since rule.Rule
 	// Share is above 0 for a section that grows with the fleet, and is about its bytes for each gateway, divided by 16. From
 	// format 5 on such a section is written and loaded in parallel with the others, so its Load may read only the checkpoint's header.
 	Share int

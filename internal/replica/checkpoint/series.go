@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -14,7 +15,7 @@ type Series struct {
 }
 
 // SeriesOf returns an empty series of topics' commit numbers, as a format writes them.
-func SeriesOf(format wire.Format) Series { return Series{Steps: format >= wire.Format4} }
+func SeriesOf(format wire.Format) Series { return Series{Steps: format.Has(rule.CommitNumbersAsSteps)} }
 
 // Write writes the next numbers.
 func (s *Series) Write(e *flat.Encoder, numbers ...wire.Commit) {

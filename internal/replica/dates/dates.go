@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/apply"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
@@ -135,7 +136,7 @@ func (d *Calendar) Of(e *vsr.Entry) int64 {
 //
 //	| (after | clock | lead 8)... |
 var ErasSection = checkpoint.Section[*Clock]{
-	Name: "dates", Since: wire.Format3,
+	Name: "dates", Since: rule.ClockLead,
 	Capture: func(c *Clock) checkpoint.Image {
 		eras := c.calendar.eras
 		if len(eras) == 0 {

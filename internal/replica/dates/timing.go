@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
 )
@@ -58,7 +59,7 @@ func (c *Clock) JudgeDeadline(deadline uint64) (refusal uint64) {
 		return 0
 	}
 	now, t := uint64(c.entry.Clock.UnixMilli()), &c.timing
-	if c.entry.Format >= wire.Format5 && deadline > wire.Overdue {
+	if c.entry.Format.Has(rule.CountedClockJumps) && deadline > wire.Overdue {
 		if deadline < t.countedFrom || deadline > c.furthestDeadline(now) || now >= wire.LastJump {
 			return wire.RefusedTimeUnknown
 		}
@@ -76,7 +77,7 @@ func (c *Clock) JudgeDeadline(deadline uint64) (refusal uint64) {
 // whose clock had jumped more often. A log that has neither jumped nor gone back can judge it, as outboxes of version 0.4.0 or earlier need.
 // The jump that the upgrade from those versions brings does not count here, like the jumps before it.
 func (c *Clock) furthestDeadline(now uint64) uint64 {
-	if t := &c.timing; c.entry.Format >= wire.Format6 && t.skipped <= t.byUpgrade && c.lineage.Began() == 0 && c.lineage.Summary().Confirmed == 0 {
+	if t := &c.timing; c.entry.Format.Has(rule.FarDeadlines) && t.skipped <= t.byUpgrade && c.lineage.Began() == 0 && c.lineage.Summary().Confirmed == 0 {
 		return wire.LastJump
 	}
 	return now + uint64((wire.MaxDeadline + wire.MaxGrace).Milliseconds())
@@ -86,7 +87,7 @@ func (c *Clock) furthestDeadline(now uint64) uint64 {
 //
 //	| skipped | counted from | margin |
 var TimingSection = checkpoint.Section[*Clock]{
-	Name: "timing", Since: wire.Format5,
+	Name: "timing", Since: rule.CountedClockJumps,
 	Capture: func(c *Clock) checkpoint.Image {
 		t := c.timing
 		if t == (timing{}) {
@@ -103,7 +104,7 @@ var TimingSection = checkpoint.Section[*Clock]{
 //
 //	| skipped by the upgrade |
 var UpgradeJumpSection = checkpoint.Section[*Clock]{
-	Name: "upgrade jump", Since: wire.Format6,
+	Name: "upgrade jump", Since: rule.FarDeadlines,
 	Capture: func(c *Clock) checkpoint.Image {
 		skipped := c.timing.byUpgrade
 		if skipped == 0 {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -92,7 +93,7 @@ func encodeEarly(e *flat.Encoder, format wire.Format, list []*early) {
 		e.Bytes([]byte(each.maker))
 		e.Bytes([]byte(each.rights))
 		e.Uint(each.at)
-		if format >= wire.Format7 {
+		if format.Has(rule.FleetNamedSender) {
 			e.Bytes([]byte(each.sentBy))
 		}
 	}
@@ -104,7 +105,7 @@ func (s *earlyCancellations) decode(d *flat.Decoder, format wire.Format) {
 			id: string(d.Bytes("a command's id", wire.MaxTopic)), maker: string(d.Bytes("a credential's name", wire.MaxTopic)),
 			rights: wire.Prefixes(d.Bytes("a credential's rights", wire.MaxClientFrame)), at: d.Uint(),
 		}
-		if format >= wire.Format7 {
+		if format.Has(rule.FleetNamedSender) {
 			e.sentBy = string(d.Bytes("a sender's name", wire.MaxTopic))
 		}
 		s.add(e)

@@ -5,6 +5,7 @@ import (
 	"iter"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -112,7 +113,7 @@ func (t *Table) Confirm(format wire.Format, gateway []byte, from, to wire.Commit
 		switch passage := judge(topic, commit); {
 		case passage == NotCovered:
 			return false, true
-		case passage == MayBeLost || !t.awaited.listed.provesArrival(commit, to) || (format >= wire.Format6 || c.expiry != 0) && unhanded.Has(commit):
+		case passage == MayBeLost || !t.awaited.listed.provesArrival(commit, to) || (format.Has(rule.FleetSkips) || c.expiry != 0) && unhanded.Has(commit):
 			t.setStage(p, i, unknowable)
 		default:
 			t.setStage(p, i, delivered)

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -15,7 +16,7 @@ import (
 // reachOf returns summary.reach for a call's new command.
 func reachOf(call Call) (reach int) {
 	before := call.Part.Topic.Before
-	for call.Format >= wire.Format6 && reach <= len(before) && !call.Rights.Cover(before[:reach]) {
+	for call.Format.Has(rule.FleetIDsBySender) && reach <= len(before) && !call.Rights.Cover(before[:reach]) {
 		reach++
 	}
 	return reach
@@ -34,7 +35,7 @@ func (c *summary) isNarrow() bool {
 
 // isSparedBy reports whether a cancellation says that it means another command: see wire.FleetRequest.Page.
 func (c *summary) isSparedBy(call Call) bool {
-	return call.Format >= wire.Format6 && call.List == 0 && call.Page != 0 && call.Page != wire.MarkOf(c.digest) && c.sender != string(call.Sender)
+	return call.Format.Has(rule.FleetIDsBySender) && call.List == 0 && call.Page != 0 && call.Page != wire.MarkOf(c.digest) && c.sender != string(call.Sender)
 }
 
 // own returns the caller's own command of the call's id, or nil.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -88,7 +89,7 @@ func (t *Table) checkShare(call Call) (refusal string) {
 		level = level[:end+1]
 	}
 	kept := usage{int64(len(t.commands)), int64(len(t.parts)), t.bytes}
-	if call.Format < wire.Format6 || kept.share() < wholeTable/2 || call.Rights.Cover(level) {
+	if !call.Format.Has(rule.FleetQuotas) || kept.share() < wholeTable/2 || call.Rights.Cover(level) {
 		return ""
 	}
 	var own, all usage

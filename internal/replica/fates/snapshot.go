@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -56,7 +57,7 @@ func (s *Snapshot) Encode(e *flat.Encoder) {
 		for _, count := range c.counts {
 			e.Uint(uint64(count))
 		}
-		if s.format >= wire.Format6 {
+		if s.format.Has(rule.FleetIDsBySender) {
 			e.Uint(uint64(c.reach))
 		}
 	}
@@ -64,14 +65,14 @@ func (s *Snapshot) Encode(e *flat.Encoder) {
 	for i := range s.parts {
 		p := &s.parts[i]
 		e.Bytes([]byte(p.command.id)) // which never changes
-		if s.format >= wire.Format6 {
+		if s.format.Has(rule.FleetIDsBySender) {
 			e.Bytes([]byte(p.command.sender)) // nor does this
 		}
 		e.Uints(uint64(p.commit), uint64(p.first))
 		e.Bytes(p.names)
 		e.Bytes(p.stages)
 	}
-	if s.format >= wire.Format6 {
+	if s.format.Has(rule.FleetEarlyCancellation) {
 		encodeEarly(e, s.format, s.early)
 		s.listed.encode(e)
 	}
@@ -95,7 +96,7 @@ func (t *Table) Decode(d *flat.Decoder, format wire.Format) {
 			s.counts[i] = count()
 		}
 		key := [2]string{s.id}
-		if format >= wire.Format6 {
+		if format.Has(rule.FleetIDsBySender) {
 			key[1], s.reach = s.sender, int(d.AtMost("a command's reach", wire.MaxTopic+1))
 		}
 		if known[key] != nil || s.stored() > s.total {
@@ -106,7 +107,7 @@ func (t *Table) Decode(d *flat.Decoder, format wire.Format) {
 	var next wire.Commit
 	for range d.List("parts of fleet commands", maxParts) {
 		key := [2]string{text()}
-		if format >= wire.Format6 {
+		if format.Has(rule.FleetIDsBySender) {
 			key[1] = text()
 		}
 		p := &part{command: known[key], commit: wire.Commit(d.AtMost("a part's commit number", uint64(t.nowAt))), first: count()}
@@ -118,7 +119,7 @@ func (t *Table) Decode(d *flat.Decoder, format wire.Format) {
 		t.addPart(p)
 		next = p.commit + wire.Commit(len(p.stages))
 	}
-	if format >= wire.Format6 {
+	if format.Has(rule.FleetEarlyCancellation) {
 		t.early.decode(d, format)
 		t.decodeListed(d)
 	}

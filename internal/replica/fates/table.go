@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sort"
 
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -261,7 +262,7 @@ func (t *Table) Cancel(call Call) (_ wire.Result, reason string) {
 	if ambiguous {
 		return wire.Conflict, t.severalHaveID(call)
 	}
-	if c == nil && call.Format >= wire.Format6 {
+	if c == nil && call.Format.Has(rule.FleetEarlyCancellation) {
 		return t.early.remember(call, t.now)
 	}
 	if c == nil {
@@ -298,7 +299,7 @@ func (t *Table) Describe(call Call, result wire.Result, reason string) (a wire.F
 	c, ambiguous := t.meant(call)
 	if c != nil && !ambiguous && c.allows(call.Sender, call.Rights) {
 		a.CommandState = c.state(t.now)
-		a.Useful = call.Format >= wire.Format6 && call.Op != wire.FleetStatus && c.wasChangedAt(call.At)
+		a.Useful = call.Format.Has(rule.FleetUsefulAnswers) && call.Op != wire.FleetStatus && c.wasChangedAt(call.At)
 	}
 	switch {
 	case result != wire.OK:

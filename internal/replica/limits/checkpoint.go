@@ -2,6 +2,7 @@ package limits
 
 import (
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/capacity"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
@@ -47,7 +48,7 @@ var ChangeSection = checkpoint.Section[*Table]{
 //
 //	| fixed | automatic | a limit for each capacity.Table |
 var GrowthSection = checkpoint.Section[*Table]{
-	Name: "capacity", Since: wire.Format5,
+	Name: "capacity", Since: rule.GrowingLimits,
 	Capture: func(t *Table) checkpoint.Image {
 		g := t.growth
 		if g == (Growth{}) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/apply"
 	"corvale.example/harrowgate/internal/replica/capacity"
@@ -65,7 +66,7 @@ func (t *Table) Of(table capacity.Table) int {
 func (t *Table) IsFixed(table capacity.Table) bool {
 	var field Fields
 	switch {
-	case t.entry.Format < wire.Format5:
+	case !t.entry.Format.Has(rule.GrowingLimits):
 		return true
 	case table == capacity.Receipts:
 		field = FieldReceipts
@@ -112,7 +113,7 @@ func (t *Table) Change(clients ClientTable, limits Limits, fields Fields) error 
 
 // Set puts limits in force, of which an operator has chosen some fields. Those no longer grow by themselves, unless they are Automatic.
 func (t *Table) Set(clients ClientTable, limits Limits, fields Fields) error {
-	if t.entry.Format < wire.Format5 {
+	if !t.entry.Format.Has(rule.GrowingLimits) {
 		if limits.Receipts == Automatic || limits.Topics == Automatic {
 			return errors.New("a limit can grow by itself only once the cluster is in format 5; finish the upgrade first")
 		}

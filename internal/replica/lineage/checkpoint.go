@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
 	"corvale.example/harrowgate/internal/replica/views"
@@ -15,7 +16,7 @@ import (
 //	| id 16 | parent 16 | unfinished | doubted | shared | end | began | undecided | cancelled | put back: shared, seen | confirmed | (shared | end) x 4 | deleted names |
 //	| reports | (topic | last)... | finished, from format 6 on |
 var RestoresSection = checkpoint.Section[*Table]{
-	Name: "lineage", Since: wire.Format5,
+	Name: "lineage", Since: rule.ExplicitRestores,
 	Capture: func(t *Table) checkpoint.Image {
 		l, format := *t, t.entry.Format
 		if l.summary == (Summary{}) {
@@ -39,7 +40,7 @@ var RestoresSection = checkpoint.Section[*Table]{
 				e.Bytes([]byte(w.Topic))
 				e.Uint(uint64(w.Commit))
 			}
-			if format >= wire.Format6 {
+			if format.Has(rule.MQTTExpiryFromRestore) {
 				e.Uint(uint64(l.finished))
 			}
 		}}
@@ -56,7 +57,7 @@ var RestoresSection = checkpoint.Section[*Table]{
 		for range d.List("topics of the last entries", uint64(t.entry.Commit)) {
 			t.lastWritten = append(t.lastWritten, LastWrite{string(checkpoint.Text(d)), wire.Commit(d.Uint())})
 		}
-		if t.entry.Format >= wire.Format6 {
+		if t.entry.Format.Has(rule.MQTTExpiryFromRestore) {
 			t.finished = time.Duration(checkpoint.Bounded(d))
 		}
 	},
@@ -77,7 +78,7 @@ func (l *Summary) numbers() []*wire.Commit {
 //	| count | (from | to | branch and root, from format 4 on)... |
 var SkipsSection = checkpoint.Section[*Table]{
 	Name:  "skips",
-	Since: wire.Format3,
+	Since: rule.SkippedNumbers,
 	Capture: func(t *Table) checkpoint.Image {
 		skips, format := t.skips, t.entry.Format
 		if len(skips) == 0 {
@@ -87,7 +88,7 @@ var SkipsSection = checkpoint.Section[*Table]{
 			e.Uint(uint64(len(skips)))
 			for _, s := range skips {
 				e.Uints(uint64(s.From), uint64(s.To))
-				if format >= wire.Format4 {
+				if format.Has(rule.HistoryBranches) {
 					e.Uints(uint64(s.Branch), uint64(s.Root))
 				}
 			}
@@ -100,7 +101,7 @@ var SkipsSection = checkpoint.Section[*Table]{
 			if s.From < last || s.To <= s.From {
 				d.Fail("the skip from commit %d to %d is out of order", s.From, s.To)
 			}
-			if t.entry.Format >= wire.Format4 {
+			if t.entry.Format.Has(rule.HistoryBranches) {
 				s.Branch, s.Root = wire.Commit(d.AtMost("a skip's branch", uint64(s.To))), wire.Commit(d.AtMost("a skip's root", uint64(s.From)))
 			}
 			t.skips, last = append(t.skips, s), s.To
@@ -113,7 +114,7 @@ var SkipsSection = checkpoint.Section[*Table]{
 //	| unsure, for each skip |
 var UnsureSection = checkpoint.Section[*Table]{
 	Name:  "unsure",
-	Since: wire.Format4,
+	Since: rule.UnsureNumbers,
 	Capture: func(t *Table) checkpoint.Image {
 		skips := t.skips
 		if !slices.ContainsFunc(skips, func(s wire.Skip) bool { return s.Unsure != 0 }) {
@@ -135,7 +136,7 @@ var UnsureSection = checkpoint.Section[*Table]{
 // ViewsSection is the views.
 var ViewsSection = checkpoint.Section[*Table]{
 	Name:  "views",
-	Since: wire.Format5,
+	Since: rule.ViewIDs,
 	Capture: func(t *Table) checkpoint.Image {
 		if t.views.Len() == 0 {
 			return checkpoint.Image{}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/apply"
 	"corvale.example/harrowgate/internal/replica/views"
@@ -138,7 +139,7 @@ func (t *Table) BeginHistory(id, parent [16]byte, shared wire.Commit, topics ite
 // FinishRestore ends the restore that began at a commit number, and with cancel withholds the commands that waited for gateways.
 func (t *Table) FinishRestore(began wire.Commit, cancel bool, reports wire.Prefixes) error {
 	l := &t.summary
-	if l.Unfinished && t.entry.Format >= wire.Format6 {
+	if l.Unfinished && t.entry.Format.Has(rule.MQTTExpiryFromRestore) {
 		t.finished = t.entry.Time
 	}
 	switch {

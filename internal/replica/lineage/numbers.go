@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/views"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -32,7 +33,7 @@ func (t *Table) Follow(e *vsr.Entry) {
 // The id is drawn from the entry's checksum. Through the chain of checksums that covers the view's opening, which
 // holds the numbers that the replicas drew at random when they started.
 func (t *Table) followView(e *vsr.Entry) {
-	if wire.Format(e.Format) < wire.Format5 || e.Last == t.entry.Commit {
+	if !wire.Format(e.Format).Has(rule.ViewIDs) || e.Last == t.entry.Commit {
 		return
 	}
 	if e.First() > t.entry.Commit+1 {
@@ -48,7 +49,7 @@ func (t *Table) skipTo(e *vsr.Entry) {
 	if !t.unbroken.begun || e.First() > t.entry.Commit+1 {
 		t.unbroken = unbrokenRun{true, max(e.Time, t.entry.Time)}
 	}
-	if wire.Format(e.Format) < wire.Format3 || e.First() <= t.entry.Commit+1 {
+	if !wire.Format(e.Format).Has(rule.SkippedNumbers) || e.First() <= t.entry.Commit+1 {
 		return
 	}
 	skip := wire.Skip{From: t.entry.Commit, To: e.First() - 1, Unsure: min(e.Unsure(), t.entry.Commit)}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/capacity"
 )
@@ -35,7 +36,7 @@ func (t *Table) Capture(format wire.Format) (write func(*flat.Encoder), release 
 			e.Bool(s.fences)
 			part = s.Append(part[:0])
 			e.Bytes(part)
-			if format >= wire.Format4 {
+			if format.Has(rule.MQTTConnectionTracking) {
 				e.Bool(s.ended)
 				e.Uints(uint64(s.ousted.connection), s.ousted.number, uint64(s.term.expiry), uint64(s.term.review))
 				e.Uint(uint64(wire.Flag(s.term.left, 1) | wire.Flag(s.term.lapses, 2) | wire.Flag(s.extra, 4)))
@@ -45,7 +46,7 @@ func (t *Table) Capture(format wire.Format) (write func(*flat.Encoder), release 
 					e.Uint(uint64(s.term.clock))
 				}
 			}
-			if format >= wire.Format5 {
+			if format.Has(rule.MQTTTags) {
 				e.Uint(uint64(s.refusedTag))
 				s.tags.encode(e)
 				e.Bytes([]byte(s.label.credential))
@@ -69,11 +70,11 @@ func (t *Table) Load(d *flat.Decoder, format wire.Format) {
 			d.Fail("an MQTT session is malformed, or appears twice")
 			return
 		}
-		if format >= wire.Format4 {
+		if format.Has(rule.MQTTConnectionTracking) {
 			s.ended, s.ousted = d.Bool(), oustedConnection{wire.SessionID(d.Uint()), d.Uint()}
 			s.term, s.extra = loadTerm(d)
 		}
-		if format >= wire.Format5 {
+		if format.Has(rule.MQTTTags) {
 			s.refusedTag = uint16(d.AtMost("refusals", math.MaxUint16))
 			s.tags.decode(d)
 			s.label, s.cut = label{text(d), text(d)}, d.Bool()

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/presence"
 )
@@ -13,7 +14,7 @@ import (
 // next call. It reports false, and changes nothing, if the part is malformed.
 func (t *Table) Apply(host Host, request Request, a *wire.Answer) bool {
 	r := t.begin(host, request)
-	if r.Format < wire.Format3 || t.command.DecodeIn(r.Format, r.Submit) != nil {
+	if !r.Format.Has(rule.MQTTSessions) || t.command.DecodeIn(r.Format, r.Submit) != nil {
 		return false
 	}
 	*a = wire.Answer{Session: r.Submit.Session, Commit: r.End, Nonce: r.Submit.Nonce, First: r.Submit.First}
@@ -107,7 +108,7 @@ func (r *run) connect(a *wire.Answer) wire.Result {
 	old.Finishing, old.Reopening = old.Finishing && !old.Reopening, false
 	s := r.table.Edit(own)
 	var ousted oustedConnection
-	if r.Format >= wire.Format4 && s.connection != 0 && !s.ended {
+	if r.Format.Has(rule.MQTTConnectionTracking) && s.connection != 0 && !s.ended {
 		// The seat then outlasts the new session, so that the earlier connection can learn what became of it.
 		ousted, old.fences = oustedConnection{s.connection, s.number}, true
 	}
@@ -117,7 +118,7 @@ func (r *run) connect(a *wire.Answer) wire.Result {
 		persistent: cmd.Persistent, fences: old.fences || cmd.Persistent, MQTTSession: old.MQTTSession, tags: old.tags,
 	}
 	s.extra = r.isExtra(s, &old)
-	s.Publishes = s.Publishes || r.Format >= wire.Format6 && s.persistent && r.Command.Gateway
+	s.Publishes = s.Publishes || r.Format.Has(rule.MQTTPresentAfterSalvage) && s.persistent && r.Command.Gateway
 	if s.shares() {
 		s.Subscriptions = new(session).keeping(s.Subscriptions)
 		s.Subscriptions = r.dealt(s)
@@ -126,7 +127,7 @@ func (r *run) connect(a *wire.Answer) wire.Result {
 	if s.isForgetful() {
 		s.label = label{string(r.Command.Name), cmd.Label}
 	}
-	if r.Format >= wire.Format4 {
+	if r.Format.Has(rule.MQTTSessionExpiry) {
 		s.term = term{expiry: cmd.Expiry % math.MaxUint32, lapses: cmd.Lapses, review: old.term.review}
 		r.watchExpiry(s)
 	}
@@ -138,7 +139,7 @@ func (r *run) connect(a *wire.Answer) wire.Result {
 
 // mayStillStore reports whether a session's connection may have messages on their way that the log could take.
 func (r *run) mayStillStore(s *session) bool {
-	return r.Format >= wire.Format4 && !s.ended && !s.term.left && !r.DiskFull
+	return r.Format.Has(rule.MQTTConnectionTracking) && !s.ended && !s.term.left && !r.DiskFull
 }
 
 func (r *run) runCommand(a *wire.Answer) wire.Result {
@@ -172,7 +173,7 @@ func (r *run) runCommand(a *wire.Answer) wire.Result {
 		return wire.Stale
 	}
 	s.number, s.refused, s.refusedTag, s.Held = cmd.Number, 0, 0, held
-	if r.Format >= wire.Format4 {
+	if r.Format.Has(rule.MQTTRefusalMemory) {
 		s.Refused, s.Unconfirmed = s.Refused || cmd.Refuses, s.Unconfirmed || cmd.Unconfirmed
 		s.Reopening = s.Reopening || cmd.Reopens
 		if cmd.Swept {
@@ -200,7 +201,7 @@ func (r *run) runCommand(a *wire.Answer) wire.Result {
 		s.End()
 	}
 	r.host.Fold(uint64(len(s.Held))<<8+uint64(len(s.Subscriptions)), s.number)
-	if r.Format >= wire.Format4 && (cmd.Subscribes || cmd.Expiry != 0) {
+	if r.Format.Has(rule.MQTTSessionExpiry) && (cmd.Subscribes || cmd.Expiry != 0) {
 		if cmd.Expiry != 0 {
 			s.term.expiry, s.term.left = cmd.Expiry%math.MaxUint32, true
 		}
@@ -211,7 +212,7 @@ func (r *run) runCommand(a *wire.Answer) wire.Result {
 	}
 	a.MQTT = s.news()
 	ended := cmd.Ends && len(s.Leftovers) == 0
-	s.ended = ended && r.Format >= wire.Format4
+	s.ended = ended && r.Format.Has(rule.MQTTConnectionTracking)
 	if ended && s.fence() == 0 && len(cmd.Marks) == 0 && r.handOnDrawn(ref) {
 		r.forget(ref)
 	} else {
@@ -303,7 +304,7 @@ func (r *run) publish(s *session, i int) wire.Reply {
 	case refused:
 		reply.Result = wire.Refused
 		s.refused |= 1 << i
-		s.Refused = s.Refused || r.Format >= wire.Format4 && id != 0
+		s.Refused = s.Refused || r.Format.Has(rule.MQTTRefusalMemory) && id != 0
 	case id != 0:
 		s.Held = slices.DeleteFunc(s.Held, func(h wire.MQTTHeld) bool { return h.ID == id })
 		s.Held = append(s.Held, wire.MQTTHeld{ID: id, Checksum: wire.MQTTChecksum(message.checksum, message.tag)})
@@ -323,7 +324,7 @@ func (r *run) setSubscriptions(s *session, list []wire.MQTTSubscription) {
 			r.host.DropPosition(string(cmd.Name), false, position)
 		}
 		own := wire.MQTTSessionPositionOf(s.client, old.Filter)
-		if cmd.Gateway && r.Format >= wire.Format4 && !slices.Contains(s.Leftovers, own) && len(s.Leftovers) < wire.MaxMQTTLeftovers {
+		if cmd.Gateway && r.Format.Has(rule.MQTTSessionPositions) && !slices.Contains(s.Leftovers, own) && len(s.Leftovers) < wire.MaxMQTTLeftovers {
 			s.Leftovers = append(slices.Clip(s.Leftovers), own) // an edge makes no new position while there are any
 		}
 	}

@@ -1,6 +1,7 @@
 package mqttsessions
 
 import (
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/presence"
 )
@@ -19,7 +20,7 @@ func (t *Table) Disown(format wire.Format, at wire.Commit) {
 	var keys []wire.Key
 	var kept []session
 	for key, s := range view.All() {
-		if format >= wire.Format4 && len(s.Subscriptions)+len(s.Leftovers) > 0 || format >= wire.Format5 && s.persistent || s.Drawn != 0 {
+		if format.Has(rule.MQTTSubscribersStay) && len(s.Subscriptions)+len(s.Leftovers) > 0 || format.Has(rule.MQTTPersistentOutlastSalvage) && s.persistent || s.Drawn != 0 {
 			keys, kept = append(keys, *key), append(kept, *s)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -90,7 +91,7 @@ func (r *run) furtherSeat() *wire.Key {
 
 // takeForAway ends the connection of a persistent session that has been silent in a contest, so that the session can stay. It reports whether it has.
 func (r *run) takeForAway(silent flat.Ref) bool {
-	if r.Format < wire.Format6 || silent == 0 || !r.table.At(silent).persistent {
+	if !r.Format.Has(rule.MQTTPersistentStay) || silent == 0 || !r.table.At(silent).persistent {
 		return false
 	}
 	s := r.table.At(silent)
@@ -100,7 +101,7 @@ func (r *run) takeForAway(silent flat.Ref) bool {
 
 // isExtra reports whether the session that a CONNECT has just made in place of an old one is extra.
 func (r *run) isExtra(s, old *session) bool {
-	if r.Format < wire.Format6 || !r.Command.Gateway || !s.persistent || old.persistent && !old.extra && !r.isAbandoned(old) {
+	if !r.Format.Has(rule.MQTTPersistentStay) || !r.Command.Gateway || !s.persistent || old.persistent && !old.extra && !r.isAbandoned(old) {
 		return false
 	}
 	kept := 0

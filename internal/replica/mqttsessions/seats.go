@@ -5,6 +5,7 @@ import (
 	"container/heap"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -43,16 +44,16 @@ func (r *run) chooseSeat() (own flat.Ref, free *wire.Key, victim flat.Ref, horiz
 	endsConnection := func() bool {
 		return r.Command.Gateway && free == nil && victim != 0 && r.isConnected(r.table.At(victim))
 	}
-	if r.command.Spares && r.Format >= wire.Format4 && endsConnection() {
+	if r.command.Spares && r.Format.Has(rule.MQTTConnectionTracking) && endsConnection() {
 		free, victim = r.spareConnected(victim)
 	}
-	if r.Format >= wire.Format6 && own == 0 && (free != nil || victim != 0) {
+	if r.Format.Has(rule.MQTTPersistentStay) && own == 0 && (free != nil || victim != 0) {
 		free, victim = r.sparePersistent(free, victim)
 	}
-	if r.Format >= wire.Format6 && own == 0 && free == nil && victim == 0 {
+	if r.Format.Has(rule.MQTTPersistentStay) && own == 0 && free == nil && victim == 0 {
 		free = r.furtherSeat()
 	}
-	return own, free, victim, horizon, own == 0 && r.Format >= wire.Format5 && endsConnection()
+	return own, free, victim, horizon, own == 0 && r.Format.Has(rule.MQTTConnectedStay) && endsConnection()
 }
 
 // isNeeded reports whether a session of the running command's credential may not give way. A gateway's subscriptions
@@ -96,7 +97,7 @@ func (r *run) spareConnected(victim flat.Ref) (free *wire.Key, givesWay flat.Ref
 // A full disk logs no hourly checks, so from format 5 on that time does not count as silence.
 func (r *run) isConnected(s *session) bool {
 	silence := r.Time - s.used
-	if r.Format >= wire.Format5 && s.term.lapses {
+	if r.Format.Has(rule.MQTTConnectedStay) && s.term.lapses {
 		silence = r.LeaseClock - s.term.clock
 	}
 	return !s.ended && !s.term.left && silence < Vanished
@@ -109,14 +110,14 @@ func (r *run) givesWayBefore(s, other *session) bool {
 	if s.ended && (len(s.Marks) == 0) != (len(other.Marks) == 0) {
 		return len(s.Marks) == 0
 	}
-	if r.Format < wire.Format4 && s.persistent != other.persistent {
+	if !r.Format.Has(rule.MQTTSubscribersStay) && s.persistent != other.persistent {
 		return other.persistent
 	}
 	listens := func(s *session) bool { return len(s.Subscriptions) > 0 && r.Time-s.used < Abandoned }
-	if r.Format >= wire.Format4 && listens(s) != listens(other) {
+	if r.Format.Has(rule.MQTTSubscribersStay) && listens(s) != listens(other) {
 		return listens(other)
 	}
-	if r.Format >= wire.Format5 && r.isConnected(s) != r.isConnected(other) {
+	if r.Format.Has(rule.MQTTConnectedStay) && r.isConnected(s) != r.isConnected(other) {
 		return r.isConnected(other)
 	}
 	return s.used < other.used
@@ -141,7 +142,7 @@ func (r *run) use(ref flat.Ref) {
 		if r.table.Len() <= min(r.Receipts, r.mostSessions()) || oldest == 0 || oldest == ref {
 			return
 		}
-		if r.Format >= wire.Format6 && r.isConnected(r.table.At(oldest)) && r.table.Len() <= r.mostSessions() {
+		if r.Format.Has(rule.MQTTConnectedOutlastLimit) && r.isConnected(r.table.At(oldest)) && r.table.Len() <= r.mostSessions() {
 			r.table.Use(oldest) // busy clients could otherwise keep another from ever finishing a message
 			continue
 		}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -25,7 +26,7 @@ func (t *Table) TakeSummons() (connections []wire.SessionID) {
 
 // summon changes no replicated state.
 func (r *run) summon(s *session) {
-	if r.Format >= wire.Format5 && r.isConnected(s) && len(r.summoned) < wire.MaxSummons {
+	if r.Format.Has(rule.MQTTConnectedStay) && r.isConnected(s) && len(r.summoned) < wire.MaxSummons {
 		r.summoned = append(r.summoned, s.connection)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/presence"
 )
@@ -71,7 +72,7 @@ type run struct {
 func (t *Table) begin(host Host, request Request) run { return run{t, host.Now(), request, host} }
 
 func (m *Moment) mostSessions() int {
-	if m.Format < wire.Format5 {
+	if !m.Format.Has(rule.MQTTSessionsGrow) {
 		return MaxSessions
 	}
 	return max(MaxSessions, m.Receipts)

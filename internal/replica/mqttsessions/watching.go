@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/presence"
 )
@@ -63,7 +64,7 @@ func (r *run) Disowns(name string, gateway bool) bool { return r.host.Disowns(na
 
 // Expiry implements presence.Host.
 func (r *run) Expiry(c presence.Client, connection wire.SessionID) time.Duration {
-	if ref := r.find(new(wire.KeyOf(c.Name)), connection); ref != 0 && r.table.At(ref).term.expiry != 0 && r.Format >= wire.Format6 {
+	if ref := r.find(new(wire.KeyOf(c.Name)), connection); ref != 0 && r.table.At(ref).term.expiry != 0 && r.Format.Has(rule.MQTTWillDelayCut) {
 		return seconds(r.table.At(ref).term.expiry)
 	}
 	return math.MaxInt64
@@ -72,7 +73,7 @@ func (r *run) Expiry(c presence.Client, connection wire.SessionID) time.Duration
 // willFits reports whether a CONNECT's will could be stored now. From format 6 on it is then stored, even if the limits are reached meanwhile.
 func (r *run) willFits() bool {
 	var will wire.MQTTWill
-	return r.Format < wire.Format6 || len(r.command.Will) == 0 || will.Decode(r.command.Will) != nil ||
+	return !r.Format.Has(rule.MQTTWillsAlwaysStored) || len(r.command.Will) == 0 || will.Decode(r.command.Will) != nil ||
 		r.host.HasRoomFor(&wire.Write{Topic: will.Topic, Payload: will.Payload, Extras: wire.Extras{Headers: will.Headers}})
 }
 
@@ -106,7 +107,7 @@ func (r *run) storeWill(a *wire.Answer) wire.Result {
 	if !found || r.host.IsRevoked(&r.Command.Key, &will) {
 		return wire.SessionEnded
 	}
-	if r.Format >= wire.Format6 {
+	if r.Format.Has(rule.MQTTWillsAlwaysStored) {
 		r.host.ForceTopic(r.Submit.Writes[0].Topic)
 	}
 	r.replies[0] = r.publish(&session{connection: r.Submit.Session}, 0)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -151,11 +152,11 @@ func (t *Table) Capture(format wire.Format) func(*flat.Encoder) {
 				for _, span := range s.Fetched {
 					e.Uints(uint64(span.After), uint64(span.Through))
 				}
-				if format >= wire.Format6 {
+				if format.Has(rule.KafkaLosses) {
 					e.Uints(uint64(s.Loss.Through), uint64(s.Loss.At))
 				}
 			}
-			if format >= wire.Format6 {
+			if format.Has(rule.KafkaLosses) {
 				e.Uint(g.Readers)
 			}
 		}
@@ -173,12 +174,12 @@ func Decode(d *flat.Decoder, format wire.Format, commit wire.Commit) (t Table) {
 			for range d.List("fetched stretches", MaxSpans) {
 				s.Fetched = append(s.Fetched, Span{number(), number()})
 			}
-			if format >= wire.Format6 {
+			if format.Has(rule.KafkaLosses) {
 				s.Loss = Loss{number(), time.Duration(d.Uint())}
 			}
 			g.Shares = append(g.Shares, s)
 		}
-		if format >= wire.Format6 {
+		if format.Has(rule.KafkaLosses) {
 			g.Readers = d.Uint()
 		}
 		if g.Count = uint16(len(g.Shares)); g.Count == 0 || i > 0 && compare(t.groups[i-1], g) >= 0 {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -24,7 +25,7 @@ func (t *Table) Capture(format wire.Format) func(*flat.Encoder) {
 			e.Bytes([]byte(m.topic))
 			e.Bytes([]byte(m.writer))
 			e.Uints(uint64(m.commit), uint64(m.session))
-			if format >= wire.Format6 {
+			if format.Has(rule.MQTTDatedRetained) {
 				e.Uint(uint64(m.time))
 			}
 			e.Uint(m.Expiry)
@@ -48,7 +49,7 @@ func (t *Table) Load(d *flat.Decoder, format wire.Format) {
 	content := func() []byte { return slices.Clone(d.Bytes("a retained message", wire.MaxMQTTRetained)) }
 	for range d.List("retained messages", math.MaxInt32) {
 		m := &message{topic: text(), writer: text(), commit: wire.Commit(d.Uint()), session: wire.SessionID(d.Uint())}
-		if format >= wire.Format6 {
+		if format.Has(rule.MQTTDatedRetained) {
 			m.time = int64(d.Uint())
 		}
 		m.Extras, m.payload = wire.Extras{Expiry: d.Uint(), Headers: content()}, content()

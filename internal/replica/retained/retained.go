@@ -12,6 +12,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"corvale.example/harrowgate/internal/proto/mqtt"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -132,7 +133,7 @@ func (t *Table) Put(host Host, writer []byte, w *wire.Write, at wire.Commit, ses
 
 // clear replaces a topic's message by one without a payload. Those never take more than half of the room.
 func (t *Table) clear(host Host, m *message) {
-	if host.Format() < wire.Format6 {
+	if !host.Format().Has(rule.MQTTDatedRetained) {
 		if old := t.find([]byte(m.topic)); old != nil {
 			t.remove(old)
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/apply"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
@@ -143,16 +144,16 @@ var (
 func (t *Table) Revoke(v wire.Revocation, name []byte, date time.Time) (named bool, _ error) {
 	switch before := t.Before(&v.Key); {
 	case v.IssuedBefore == before && t.unnamed[v.Key]:
-		if t.entry.Format >= wire.Format6 && edgeName.Match(name) {
+		if t.entry.Format.Has(rule.NamingEdgeEndsTickets) && edgeName.Match(name) {
 			t.endTicketKeys(v, name) // its number was beyond those that NamesOf tries
 			t.entry.Fold(flat.Hash(&v.Key), uint64(t.edge))
 		}
 		return t.NoteName(v.Key, name), nil
-	case t.entry.Format >= wire.Format5 && before == ForGood && edgeName.Match(name):
+	case t.entry.Format.Has(rule.MixedTicketKeys) && before == ForGood && edgeName.Match(name):
 		t.edge = t.entry.At // it was removed, and has since turned out to be stolen
 		t.entry.Fold(flat.Hash(&v.Key), uint64(t.edge))
 	case v.IssuedBefore <= before:
-	case t.entry.Format < wire.Format2:
+	case !t.entry.Format.Has(rule.CheckedRevocations):
 		if len(t.list) == maxRevocations1 {
 			return false, ErrTooMany
 		}
@@ -219,7 +220,7 @@ func (t *Table) InForce(key wire.Key, now time.Time) uint64 {
 // sent it, so it does not run. If its sender is still welcome, it tries again.
 func (t *Table) SenderMayBeRevoked() bool {
 	cmd := &t.entry.Command
-	return cmd.Heard < t.newest && t.entry.Format >= wire.Format2 && t.latest[cmd.Key].commit > cmd.Heard
+	return cmd.Heard < t.newest && t.entry.Format.Has(rule.LateCommandChecks) && t.latest[cmd.Key].commit > cmd.Heard
 }
 
 // Len returns how many names have a revocation.
@@ -278,7 +279,7 @@ var ticketHolders = sync.OnceValue(func() map[wire.Key]string {
 // how far sifting has come. It uses only list, names and edge.
 func (r *inForce) encode(e *flat.Encoder, format wire.Format) {
 	list := r.list
-	if format >= wire.Format2 {
+	if format.Has(rule.CheckedRevocations) {
 		last := make(map[wire.Key]wire.Commit, len(list))
 		for _, v := range list {
 			last[v.Key] = v.Commit
@@ -286,14 +287,14 @@ func (r *inForce) encode(e *flat.Encoder, format wire.Format) {
 		list = slices.DeleteFunc(slices.Clone(list), func(v Revocation) bool { return last[v.Key] != v.Commit })
 		e.Uint(uint64(r.edge))
 	}
-	if format >= wire.Format5 {
+	if format.Has(rule.MixedTicketKeys) {
 		e.Uint(uint64(r.bareUntil))
 	}
 	e.Uint(uint64(len(list)))
 	for i, v := range list {
 		e.Raw(v.Key[:])
 		e.Uint(v.IssuedBefore)
-		if format >= wire.Format2 {
+		if format.Has(rule.CheckedRevocations) {
 			e.Uint(uint64(v.Commit))
 		} else {
 			e.Bytes([]byte(r.names[i]))
@@ -302,15 +303,15 @@ func (r *inForce) encode(e *flat.Encoder, format wire.Format) {
 }
 
 func (r *inForce) decode(d *flat.Decoder, format wire.Format) {
-	if format >= wire.Format2 {
+	if format.Has(rule.CheckedRevocations) {
 		r.edge = wire.Commit(d.Uint())
 	}
-	if format >= wire.Format5 {
+	if format.Has(rule.MixedTicketKeys) {
 		r.bareUntil = time.Duration(checkpoint.Bounded(d))
 	}
 	for range d.List("revocations", MaxNames) {
-		v := Revocation{wire.Revocation{Key: d.Key(), IssuedBefore: d.Uint()}, r.newest + 1, format >= wire.Format2}
-		if format < wire.Format2 {
+		v := Revocation{wire.Revocation{Key: d.Key(), IssuedBefore: d.Uint()}, r.newest + 1, format.Has(rule.CheckedRevocations)}
+		if !format.Has(rule.CheckedRevocations) {
 			r.names = append(r.names, string(checkpoint.Text(d)))
 		} else {
 			v.Commit = wire.Commit(d.Uint())

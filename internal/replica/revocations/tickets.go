@@ -3,6 +3,7 @@ package revocations
 import (
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/rule"
 	tickets "corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -18,7 +19,7 @@ type Tickets struct {
 // Tickets returns the present state.
 func (t *Table) Tickets() Tickets {
 	switch {
-	case t.entry.Format < wire.Format5:
+	case !t.entry.Format.Has(rule.MixedTicketKeys):
 		return Tickets{t.edge, tickets.SealBare}
 	case t.entry.Time < t.bareUntil:
 		return Tickets{t.edge, tickets.OpenBare}
@@ -40,7 +41,7 @@ func (t *Table) endTicketKeys(v wire.Revocation, name []byte) {
 	case edgeName.Match(name) && v.IssuedBefore != ForGood: // one that is merely removed has not been stolen
 		t.edge = t.entry.At
 	case !firstGroupName.Match(name):
-	case t.entry.Format == wire.Format4:
+	case t.entry.Format.Has(rule.ReplicaRevocationEndsTickets) && !t.entry.Format.Has(rule.MixedTicketKeys):
 		t.edge = t.entry.At
 	default:
 		t.bareUntil = 0

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
 )
@@ -30,7 +31,7 @@ func (t *Table) EndsHold(gateway string, issued uint64) bool {
 func (t *Table) NoteName(key wire.Key, name []byte) bool {
 	if len(name) > 0 {
 		delete(t.unnamed, key)
-	} else if t.entry.Format >= wire.Format4 {
+	} else if t.entry.Format.Has(rule.UnnamedRevocations) {
 		if t.unnamed == nil {
 			t.unnamed = unnamed{}
 		}
@@ -43,7 +44,7 @@ func (t *Table) NoteName(key wire.Key, name []byte) bool {
 //
 //	| count | key 16... |, in order
 var UnnamedSection = checkpoint.Section[*Table]{
-	Name: "unnamed", Since: wire.Format4,
+	Name: "unnamed", Since: rule.UnnamedRevocations,
 	Capture: func(t *Table) checkpoint.Image {
 		keys := slices.Collect(maps.Keys(t.unnamed))
 		if len(keys) == 0 {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -50,7 +51,7 @@ type series struct {
 // mayJoinSeries reports whether an entry holds only commits. So damage to a record takes no other entry, and damage
 // to another entry takes no record. Nor does an entry that enlarges the checkpoints look cheap on a full disk.
 func mayJoinSeries(e *vsr.Entry) bool {
-	if e.Length > maxSeriesBody || e.Kind != vsr.KindBatch || wire.Format(e.Format) < wire.Format5 {
+	if e.Length > maxSeriesBody || e.Kind != vsr.KindBatch || !wire.Format(e.Format).Has(rule.ShortFrames) {
 		return false
 	}
 	var cmd wire.Command

@@ -7,6 +7,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/question"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/apply"
 	"corvale.example/harrowgate/internal/replica/capacity"
@@ -58,7 +59,7 @@ const tagEraBits = 28
 
 // NoteWrite notes a record of the running command's credential. Its tag may be 0.
 func (t *Table) NoteWrite(s Sessions, tag uint64, at wire.Commit) {
-	key, early := &t.entry.Command.Key, t.entry.Format < wire.Format5
+	key, early := &t.entry.Command.Key, !t.entry.Format.Has(rule.DatedWriters)
 	if early && tag == 0 {
 		return
 	}
@@ -149,7 +150,7 @@ var Section = checkpoint.Section[*Table]{
 	Name: "tags", Share: 2,
 	Capture: func(t *Table) checkpoint.Image {
 		view, forgotten, began, unlisted := t.last.Freeze(), t.forgotten, t.began, t.unlisted
-		dated := t.entry.Format >= wire.Format5
+		dated := t.entry.Format.Has(rule.DatedWriters)
 		commits, seconds := checkpoint.Series{Steps: dated}, checkpoint.Series{Steps: true}
 		return checkpoint.Image{Release: view.Release, Write: func(e *flat.Encoder) {
 			e.Bool(forgotten)
@@ -170,7 +171,7 @@ var Section = checkpoint.Section[*Table]{
 	},
 	Load: func(t *Table, d *flat.Decoder) {
 		t.forgotten, t.began = d.Bool(), wire.Commit(d.AtMost("the end of format 1", uint64(t.entry.Commit)))
-		dated := t.entry.Format >= wire.Format5
+		dated := t.entry.Format.Has(rule.DatedWriters)
 		commits, seconds := checkpoint.Series{Steps: dated}, checkpoint.Series{Steps: true}
 		for range d.List("tags", capacity.MaxGateways) {
 			_, v := t.last.Load(new(d.Key()))
@@ -237,7 +238,7 @@ func (t *Table) Sift(sieve *flat.Sieve, n int, hasLeft func(key *wire.Key, used 
 
 // Prefetch asks for the memory of some credentials, whose writes are about to be noted.
 func (t *Table) Prefetch(keys *flat.Lookups) {
-	if t.entry.Format >= wire.Format5 {
+	if t.entry.Format.Has(rule.DatedWriters) {
 		t.last.PrefetchInPlace(keys)
 	} else {
 		t.last.Prefetch(keys)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/logread"
 )
@@ -39,7 +40,7 @@ func (st *State) startFor(prefix []byte, from wire.Place) (start wire.Place, lac
 			start.Accepted = st.accepted(from.Accepted)
 		}
 		return start, st.lacks(search{Scope: Scope{prefix: string(prefix)}, after: from.After, floor: none, accepted: start.Accepted})
-	case st.entry.Format < wire.Format5:
+	case !st.entry.Format.Has(rule.DatedLosses):
 		start.Accepted = lastLost // a waiver
 	case lastLost != 0:
 		start.Accepted = st.moment(st.entry.At)
@@ -143,7 +144,7 @@ func (c *consumer) reader() uint64 { return wire.ReaderOf(wire.KeyOf(c.owner)) }
 func (st *State) publishPosition(ref flat.Ref) {
 	c := st.consumers.at(ref)
 	shown := listedPosition{ref, c.acceptance, c.position, max(c.created, wire.MadeInFormat1), c.filter, c.share(), c.gateway == "", c.accepted}
-	if st.entry.Format < wire.Format5 {
+	if !st.entry.Format.Has(rule.DatedLosses) {
 		shown.acceptance, shown.discards = c.waiverAsAcceptance(), c.waivedDiscards(&st.discards)
 	}
 	// The topics that a filter leaves out can be too many to search.

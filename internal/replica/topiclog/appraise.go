@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -130,7 +131,7 @@ func (r Appraiser) hold(gateway string) Use {
 }
 
 func (r Appraiser) position(p *wire.Position) Appraisal {
-	if r.st.entry.Format < wire.Format2 {
+	if !r.st.entry.Format.Has(rule.ReleaseByTopic) {
 		return Appraisal{Use: Frees, Passes: int64(r.st.RetainedBytes())} // any position holds the whole log
 	}
 	c := r.st.ownPosition(p)

@@ -1,12 +1,15 @@
 package topiclog
 
-import "corvale.example/harrowgate/internal/proto/wire"
+import (
+	"corvale.example/harrowgate/internal/proto/rule"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
 
 // DecodePosition reads the running command. It completes a brief advance from the one position of
 // its gateway that has its check, or else leaves it without a name: see wire.Command.PackAdvance.
 func (st *State) DecodePosition(p *wire.Position) error {
 	cmd := &st.entry.Command
-	if st.entry.Format < wire.Format5 {
+	if !st.entry.Format.Has(rule.BriefAdvances) {
 		return p.Decode(cmd.Body)
 	}
 	if err := cmd.DecodePosition(p); err != nil || !cmd.Packed || !cmd.Gateway {

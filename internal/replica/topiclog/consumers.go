@@ -13,6 +13,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/base/least"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
 )
@@ -396,7 +397,7 @@ func (v *consumersView) sorted(page ConsumerPage) []*consumer {
 }
 
 func (v *consumersView) encode(e *flat.Encoder, format wire.Format) {
-	if format >= wire.Format5 {
+	if format.Has(rule.PackedTables) {
 		v.encodePacked(e)
 		return
 	}
@@ -407,11 +408,11 @@ func (v *consumersView) encode(e *flat.Encoder, format wire.Format) {
 		e.Bytes([]byte(c.prefix))
 		e.Bytes([]byte(c.owner))
 		e.Uints(uint64(c.position), uint64(c.updated))
-		if format >= wire.Format2 {
+		if format.Has(rule.PositionOrigins) {
 			e.Uints(uint64(c.created), uint64(c.waived), uint64(c.opened))
 			e.Bool(c.gateway != "")
 		}
-		if format >= wire.Format3 {
+		if format.Has(rule.ConsumerShares) {
 			c.encodeFormat3(e)
 		}
 	}
@@ -419,7 +420,7 @@ func (v *consumersView) encode(e *flat.Encoder, format wire.Format) {
 
 func (c *consumers) decode(d *flat.Decoder, format wire.Format) {
 	defer c.reindex(d)
-	if format >= wire.Format5 {
+	if format.Has(rule.PackedTables) {
 		c.decodePacked(d)
 		return
 	}
@@ -428,13 +429,13 @@ func (c *consumers) decode(d *flat.Decoder, format wire.Format) {
 			consumerName: consumerName{name: string(checkpoint.Text(d))}, prefix: string(checkpoint.Text(d)), owner: string(checkpoint.Text(d)),
 			position: wire.Commit(d.Uint()), updated: time.Duration(checkpoint.Bounded(d)),
 		}
-		if format >= wire.Format2 {
+		if format.Has(rule.PositionOrigins) {
 			v.created, v.waived, v.opened = wire.Commit(d.Uint()), wire.Commit(d.Uint()), wire.Commit(d.Uint())
 			if d.Bool() {
 				v.gateway = v.owner
 			}
 		}
-		if format >= wire.Format3 {
+		if format.Has(rule.ConsumerShares) {
 			v.decodeFormat3(d)
 		}
 		c.store(&v)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
 )
@@ -86,7 +87,7 @@ func (st *State) workOnDeletions(work int) {
 // visitToDelete reports whether the topic is one of those that go.
 func (st *State) visitToDelete(d *deletion, ref flat.Ref) bool {
 	r, t := &st.release, *st.topics.pool.At(ref)
-	if t.name != 0 && t.last > d.through && !d.removing && st.entry.Format == wire.Format4 && t.first <= st.discards.Of(st.topics.name(ref)) {
+	if t.name != 0 && t.last > d.through && !d.removing && st.entry.Format.Has(rule.DiscardsTruncate) && !st.entry.Format.Has(rule.DatedLosses) && t.first <= st.discards.Of(st.topics.name(ref)) {
 		e, _ := r.ledger.topic(ref) // it stays, and missesDiscarded must find it
 		e.oldest, e.newest = t.first, t.last
 		r.ledger.set(&st.topics, ref, e)
@@ -108,7 +109,7 @@ func (st *State) visitToDelete(d *deletion, ref flat.Ref) bool {
 	e, _ := r.ledger.topic(ref)
 	if !t.empty() {
 		e.loss = st.markRelease(st.topics.name(ref), e, t.last, true, st.moment(st.entry.Commit)+1)
-	} else if st.entry.Format >= wire.Format5 {
+	} else if st.entry.Format.Has(rule.DatedLosses) {
 		e.loss = markLoss(e.loss.moment(t.last), true)
 	}
 	st.topics.pool.Edit(ref).first, d.released, d.loss = t.last+1, max(d.released, t.last), max(d.loss, e.loss)
@@ -147,7 +148,7 @@ func (st *State) forgetPrefix(d *deletion, work int) int {
 		}
 	}
 	d.through, d.removing, d.visited, d.shelvesDone = d.released, true, 0, 0
-	remembered[len(remembered)-1].listed = st.entry.Format >= wire.Format6
+	remembered[len(remembered)-1].listed = st.entry.Format.Has(rule.ListedDeletions)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.forgotten = remembered
@@ -172,7 +173,7 @@ func (st *State) markNotTruncated(ref flat.Ref, remembered, changed forgottenLis
 	if changed.widen(noRecords, []byte(c.prefix)).released <= c.position {
 		return false
 	}
-	if st.entry.Format < wire.Format5 {
+	if !st.entry.Format.Has(rule.DatedLosses) {
 		st.waiveDeletion(ref, remembered)
 		return true
 	}
@@ -198,7 +199,7 @@ func (st *State) markNewNotTruncated(ref flat.Ref) {
 //
 //	| the first free topic | (prefix | discard | through | released | removing | visited | excused | loss, from format 5 on)... |
 var DeletionsSection = checkpoint.Section[*State]{
-	Name: "deletions", Since: wire.Format3,
+	Name: "deletions", Since: rule.GradualDeletion,
 	Capture: func(st *State) checkpoint.Image {
 		free, list, format := st.topics.free, slices.Clone(st.deletions), st.entry.Format
 		if free == 0 && len(list) == 0 {
@@ -238,7 +239,7 @@ var DeletionsSection = checkpoint.Section[*State]{
 
 // DropTopics runs an operator's deletion of the topics of a prefix: see beginDeletion.
 func (st *State) DropTopics(prefix string, discard bool) error {
-	if st.entry.Format >= wire.Format3 {
+	if st.entry.Format.Has(rule.GradualDeletion) {
 		return st.beginDeletion(prefix, discard)
 	}
 	st.dropTopicsAtOnce(prefix, discard)

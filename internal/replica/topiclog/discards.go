@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
 	"corvale.example/harrowgate/internal/replica/logread"
@@ -31,7 +32,7 @@ func (st *State) discard(prefix string) error {
 	}
 	// An earlier discard that this one takes in still says when its records were lost, so it stays while there is room.
 	others := slices.Clone(st.discards.List)
-	if st.entry.Format < wire.Format5 || len(others) == maxDiscards {
+	if !st.entry.Format.Has(rule.DatedLosses) || len(others) == maxDiscards {
 		others = slices.DeleteFunc(others, func(old logread.Discard) bool {
 			return old.Through <= d.Through && hasPrefix([]byte(old.Prefix), prefix)
 		})
@@ -39,11 +40,11 @@ func (st *State) discard(prefix string) error {
 	if len(others) == maxDiscards {
 		return ErrTooManyDiscards
 	}
-	if d.Moment = d.At; st.entry.Format >= wire.Format5 {
+	if d.Moment = d.At; st.entry.Format.Has(rule.DatedLosses) {
 		d.Moment = st.release.ledger.noteDiscard(st.entry.At)
 	}
 	st.discards = logread.NewDiscards(append(others, d))
-	if st.entry.Format < wire.Format4 {
+	if !st.entry.Format.Has(rule.DiscardsTruncate) {
 		st.waiveDiscard(d)
 	}
 	st.host.Discarded(prefix, d.Through)
@@ -73,7 +74,7 @@ func (st *State) forgetDiscards() {
 //
 //	| (prefix | through | at | moment, from format 5 on)... |
 var DiscardsSection = checkpoint.Section[*State]{
-	Name: "discards", Since: wire.Format3,
+	Name: "discards", Since: rule.GradualDeletion,
 	Capture: func(st *State) checkpoint.Image {
 		list, format := st.discards.List, st.entry.Format
 		if len(list) == 0 {
@@ -84,7 +85,7 @@ var DiscardsSection = checkpoint.Section[*State]{
 			for _, d := range list {
 				e.Bytes([]byte(d.Prefix))
 				e.Uints(uint64(d.Through), uint64(d.At))
-				if format >= wire.Format5 {
+				if format.Has(rule.DatedLosses) {
 					e.Uint(uint64(d.Moment))
 				}
 			}
@@ -94,7 +95,7 @@ var DiscardsSection = checkpoint.Section[*State]{
 		var list []logread.Discard
 		for range d.List("discards", maxDiscards) {
 			v := logread.Discard{Prefix: string(checkpoint.Text(d)), Through: wire.Commit(d.Uint()), At: wire.Commit(d.Uint())}
-			if v.Moment = v.At; st.entry.Format >= wire.Format5 {
+			if v.Moment = v.At; st.entry.Format.Has(rule.DatedLosses) {
 				v.Moment = wire.Commit(d.Uint())
 			}
 			list = append(list, v)

@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/capacity"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
@@ -111,7 +112,7 @@ func (st *State) heldSince(gateway, prefix string) wire.Commit {
 	overlaps := func(position string) bool {
 		return strings.HasPrefix(prefix, position) || strings.HasPrefix(position, prefix)
 	}
-	if st.entry.Format < wire.Format4 || ref == 0 || slices.ContainsFunc(st.consumers.prefixesOf(gateway), overlaps) {
+	if !st.entry.Format.Has(rule.DatedHolds) || ref == 0 || slices.ContainsFunc(st.consumers.prefixesOf(gateway), overlaps) {
 		return 0
 	}
 	for followed := range st.follows.prefixes(ref) {
@@ -270,7 +271,7 @@ func (s *follows) followed(gateway, prefix string) *string {
 //
 //	| told: size | hash 8 | holds: see holdStore.capture |
 var FollowsSection = checkpoint.Section[*State]{
-	Name: "follows", Since: wire.Format3, Share: 2,
+	Name: "follows", Since: rule.GatewayHolds, Share: 2,
 	Capture: func(st *State) checkpoint.Image {
 		if st.follows.len() == 0 && st.follows.told == (RegisterMark{}) {
 			return checkpoint.Image{}

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
 )
@@ -80,7 +81,7 @@ func (l *ledger) listDeleted(d *deletion, name []byte, last wire.Commit) {
 
 // encodeTopics writes, from format 6 on: | listed | (name | last record)... |
 func (f *forgotten) encodeTopics(e *flat.Encoder, format wire.Format) {
-	if format < wire.Format6 {
+	if !format.Has(rule.ListedDeletions) {
 		return
 	}
 	e.Bool(f.listed)
@@ -92,7 +93,7 @@ func (f *forgotten) encodeTopics(e *flat.Encoder, format wire.Format) {
 }
 
 func (f *forgotten) decodeTopics(d *flat.Decoder, format wire.Format) {
-	if format < wire.Format6 {
+	if !format.Has(rule.ListedDeletions) {
 		return
 	}
 	f.listed = d.Bool()

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/capacity"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
@@ -140,7 +141,7 @@ func (s *holdStore) capture(format wire.Format) checkpoint.Image {
 		e.Uint(uint64(view.Last()))
 		var before packedHold
 		for _, p := range view.Drain() {
-			if format < wire.Format5 {
+			if !format.Has(rule.PackedTables) {
 				p.encodeUnpacked(e, holdText(asString(texts.of(p.text))), format)
 				continue
 			}
@@ -159,7 +160,7 @@ func (p *packedHold) encodeUnpacked(e *flat.Encoder, text holdText, format wire.
 	for _, prefix := range prefixes {
 		e.Bytes([]byte(prefix))
 	}
-	if format >= wire.Format4 {
+	if format.Has(rule.DatedHolds) {
 		e.Uint(uint64(p.since))
 	}
 }
@@ -172,7 +173,7 @@ func (p *packedHold) decodeUnpacked(dst []byte, d *flat.Decoder, format wire.For
 	for range d.List("followed prefixes", math.MaxUint8) {
 		prefixes = append(prefixes, string(checkpoint.Text(d)))
 	}
-	if format >= wire.Format4 {
+	if format.Has(rule.DatedHolds) {
 		p.since = wire.Commit(d.Uint())
 	}
 	return appendHoldText(dst, name, prefixes)
@@ -183,7 +184,7 @@ func (s *holdStore) load(d *flat.Decoder, format wire.Format) {
 	var p packedHold
 	var text []byte
 	for i := range d.List("followers", capacity.MaxGateways) {
-		if format < wire.Format5 {
+		if !format.Has(rule.PackedTables) {
 			text = p.decodeUnpacked(text[:0], d, format)
 		} else {
 			text = d.Like(text, s.texts.of(p.text), maxHoldText)

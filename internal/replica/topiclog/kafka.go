@@ -4,6 +4,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
 	"corvale.example/harrowgate/internal/replica/logread"
@@ -194,7 +195,7 @@ func (k *kafkaCall) commit() {
 			through = k.st.lineage.LastShared(wire.Place{After: through})
 		}
 		through = max(through, 1) // a read after 0 would hide losses, and 1 is never a record
-		rewinds := k.st.entry.Format >= wire.Format6 && !k.made && s.Rewinds(max(through, k.origin()), k.Serial)
+		rewinds := k.st.entry.Format.Has(rule.KafkaRewind) && !k.made && s.Rewinds(max(through, k.origin()), k.Serial)
 		if gap, unfetched := s.Gap(through); through > k.st.entry.Commit || rewinds && !item.Lost && !k.canHold(max(through, k.origin())) {
 			outcome.Result = wire.Invalid
 		} else if unfetched {
@@ -316,7 +317,7 @@ func (c *consumer) kafkaSource() offsets.Source {
 
 // KafkaSection is Kafka's consumer groups.
 var KafkaSection = checkpoint.Section[*State]{
-	Name: "kafka", Since: wire.Format5,
+	Name: "kafka", Since: rule.Kafka,
 	Capture: func(st *State) checkpoint.Image { return checkpoint.Image{Write: st.kafka.Capture(st.entry.Format)} },
 	Load:    func(st *State, d *flat.Decoder) { st.kafka = offsets.Decode(d, st.entry.Format, st.entry.Commit) },
 }

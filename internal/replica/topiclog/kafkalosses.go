@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/logread"
 	"corvale.example/harrowgate/internal/replica/offsets"
@@ -88,7 +89,7 @@ func (k *kafkaCall) listStragglers(g *offsets.Group) {
 		}
 		newest = max(newest, s.Newest)
 	}
-	if k.st.entry.Format < wire.Format6 || !slices.ContainsFunc(g.Shares, func(s offsets.Share) bool { return s.Reach() < newest }) {
+	if !k.st.entry.Format.Has(rule.KafkaStragglers) || !slices.ContainsFunc(g.Shares, func(s offsets.Share) bool { return s.Reach() < newest }) {
 		return
 	}
 	for _, s := range g.Shares {

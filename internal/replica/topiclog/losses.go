@@ -2,6 +2,7 @@ package topiclog
 
 import (
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/logread"
 )
@@ -31,7 +32,7 @@ func (m lossMark) exact() bool { return m&1 != 0 }
 // encode writes the mark from format 5 on, as its distance from the commit number that is kept beside it.
 func (m lossMark) encode(e *flat.Encoder, format wire.Format, released wire.Commit) {
 	switch {
-	case format < wire.Format5 || released == 0:
+	case !format.Has(rule.DatedLosses) || released == 0:
 	case m == 0:
 		e.Uint(0)
 	default:
@@ -40,7 +41,7 @@ func (m lossMark) encode(e *flat.Encoder, format wire.Format, released wire.Comm
 }
 
 func decodeLoss(d *flat.Decoder, format wire.Format, released wire.Commit) lossMark {
-	if format < wire.Format5 || released == 0 {
+	if !format.Has(rule.DatedLosses) || released == 0 {
 		return 0
 	}
 	if distance := d.Uint(); distance != 0 {
@@ -59,7 +60,7 @@ func (st *State) moment(commit wire.Commit) wire.Commit {
 
 // markRelease returns the mark of a topic's extent once the sweep has released it through a higher commit number.
 func (st *State) markRelease(topic []byte, e extent, through wire.Commit, exact bool, now wire.Commit) lossMark {
-	if st.entry.Format < wire.Format5 {
+	if !st.entry.Format.Has(rule.DatedLosses) {
 		return 0
 	}
 	if discarded := st.discards.When(topic, through); discarded != 0 {
@@ -89,7 +90,7 @@ type search struct {
 
 // lacks runs a search for a logged command. Before format 6 that counts the group's copies of another group's commands.
 func (st *State) lacks(s search) logread.Lack {
-	if st.entry.Format >= wire.Format6 {
+	if st.entry.Format.Has(rule.LossesOfOwnRecordsOnly) {
 		s.ownership = st.host.Ownership()
 	}
 	return st.release.ledger.lacks(s)
@@ -164,7 +165,7 @@ func (l *ledger) accepted(said, now wire.Commit) wire.Commit {
 // accepted is ledger.accepted for the running command. In format 5 an acceptance without a date covers all losses of format 4.
 func (st *State) accepted(said wire.Commit) wire.Commit {
 	l := st.release.ledger
-	if said == wire.BeforeFormat5 && st.entry.Format == wire.Format5 {
+	if said == wire.BeforeFormat5 && st.entry.Format.Has(rule.DatedLosses) && !st.entry.Format.Has(rule.UndatedAcceptanceIsVoid) {
 		return l.undated
 	}
 	return l.accepted(said, st.moment(st.entry.At))

@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -16,7 +17,7 @@ import (
 // But a session's own position follows the shared one. The session has been away since that was widened, or it would have narrowed it again.
 // Only an open narrows a position, since an advance may be from a connection that began in format 5.
 func (st *State) changesParent(c *consumer, p *wire.Position) bool {
-	if st.entry.Format < wire.Format6 || c.prefix == string(p.Prefix) || !c.isSharedMQTT() && !c.ofSession() {
+	if !st.entry.Format.Has(rule.MQTTParentTopic) || c.prefix == string(p.Prefix) || !c.isSharedMQTT() && !c.ofSession() {
 		return false
 	}
 	if c.prefix != string(p.Prefix)+"/" {

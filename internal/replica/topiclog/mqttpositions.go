@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"corvale.example/harrowgate/internal/base/least"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -47,7 +48,7 @@ func (st *State) MQTTConsumers() (owners []string) {
 // on a full disk. Its edge is told so, and reads from the gateway's shared position meanwhile.
 func (st *State) lacksSessionPosition(p *wire.Position) bool {
 	name := positionName(&st.entry.Command, p)
-	return st.entry.Format >= wire.Format4 && st.host.DiskFull() && p.Op == wire.PositionOpen && name.ofSession() && st.consumers.find(name) == 0
+	return st.entry.Format.Has(rule.MQTTSessionPositions) && st.host.DiskFull() && p.Op == wire.PositionOpen && name.ofSession() && st.consumers.find(name) == 0
 }
 
 // DropOwnPosition deletes a credential's position, and reports whether it had one of that name.

@@ -1,6 +1,9 @@
 package topiclog
 
-import "corvale.example/harrowgate/internal/proto/wire"
+import (
+	"corvale.example/harrowgate/internal/proto/rule"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
 
 // ownPosition returns the position that the running command names, or nil unless
 // that exists and the command would be allowed to use it.
@@ -30,7 +33,7 @@ func (st *State) ownPosition(p *wire.Position) *consumer {
 // that stays stored gives its reader the same records.
 func (st *State) isSettled(c *consumer, p *wire.Position) bool {
 	switch {
-	case st.entry.Format < wire.Format2 || p.Op == wire.PositionDelete || p.Unsubscribed && (!st.host.DiskFull() || c.standing == active && st.release.ledger.hasRecordAhead(c)):
+	case !st.entry.Format.Has(rule.ReleaseByTopic) || p.Op == wire.PositionDelete || p.Unsubscribed && (!st.host.DiskFull() || c.standing == active && st.release.ledger.hasRecordAhead(c)):
 		return false
 	case p.Op == wire.PositionOpen:
 		return st.host.DiskFull() && c.opened == 0 && (!c.unscoped || len(p.Filter) == 0)

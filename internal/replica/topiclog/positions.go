@@ -6,6 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/capacity"
 	"corvale.example/harrowgate/internal/replica/logread"
@@ -23,7 +24,7 @@ const (
 // RunPosition runs a command of wire.KindPosition, and appends its answer unless out is nil.
 func (st *State) RunPosition(out *[]byte) {
 	var p wire.Position
-	if st.DecodePosition(&p) != nil || p.Made != 0 && st.entry.Format < wire.Format2 || st.entry.Format < p.Format() {
+	if st.DecodePosition(&p) != nil || p.Made != 0 && !st.entry.Format.Has(rule.LateCommandChecks) || st.entry.Format < p.Format() {
 		st.entry.SkipMalformed(out)
 		return
 	}
@@ -125,7 +126,7 @@ func (st *State) usePosition(ref flat.Ref, p *wire.Position) (wire.Result, wire.
 		return wire.Fenced, 0
 	case c.fences(p) && c.heldAt > st.entry.Command.Heard:
 		return wire.RetryLater, 0 // it may be a late copy, from the reader that the holder replaced
-	case c.fences(p) && c.holder != 0 && c.created > st.entry.Command.Heard && st.entry.Format >= wire.Format4:
+	case c.fences(p) && c.holder != 0 && c.created > st.entry.Command.Heard && st.entry.Format.Has(rule.ReopenAfterRestore):
 		return wire.RetryLater, 0 // the same, where takeShare has dated the holder in a lost history
 	case p.Op == wire.PositionAdvance:
 		if c.gateway != "" {
@@ -158,7 +159,7 @@ func (st *State) addConsumer(name consumerName, p *wire.Position) (wire.Result, 
 	switch {
 	case *st.changes.deletion(name) > cmd.Heard:
 		return wire.RetryLater, 0 // it might bring back a position that nobody will ever advance
-	case *st.changes.deletion(name) > p.Made && p.Made != 0 && name.ofSession() && st.entry.Format >= wire.Format6:
+	case *st.changes.deletion(name) > p.Made && p.Made != 0 && name.ofSession() && st.entry.Format.Has(rule.MQTTOpenKnowsDeletion):
 		return wire.RetryLater, *st.changes.deletion(name) // so might a connection that has lost its session, and this has it check
 	case st.host.LacksSubscription(name.name):
 		return wire.Forbidden, 0
@@ -183,10 +184,10 @@ func (st *State) addConsumer(name consumerName, p *wire.Position) (wire.Result, 
 func (st *State) makePosition(name consumerName, p *wire.Position, start wire.Place) flat.Ref {
 	c := consumer{consumerName: name, prefix: string(p.Prefix), owner: string(st.entry.Command.Name), position: start.After, updated: st.entry.Time}
 	c.shares, c.untold = p.Share.Count, p.Untold
-	if st.entry.Format >= wire.Format2 {
+	if st.entry.Format.Has(rule.LateCommandChecks) {
 		c.created, st.changes.position = st.entry.At, st.entry.At
 	}
-	if st.entry.Format < wire.Format5 {
+	if !st.entry.Format.Has(rule.DatedLosses) {
 		c.waiver = st.changes.firstWaiver(&c, start.Accepted)
 	} else {
 		c.accepted = start.Accepted
@@ -203,13 +204,13 @@ func (st *State) makePosition(name consumerName, p *wire.Position, start wire.Pl
 func (st *State) hasPositionRoom(cmd *wire.Command, name consumerName, count int) bool {
 	had, ofSessions := st.consumers.owned(string(cmd.Name))
 	all, owned, most := st.consumers.len()+count, had+count, MaxOwnedConsumers
-	if st.entry.Format < wire.Format2 {
+	if !st.entry.Format.Has(rule.PositionQuotas) {
 		return all <= MaxOwnedConsumers
 	}
 	if cmd.Gateway {
 		most = MaxGatewayConsumers
 	}
-	if name.gateway != "" && st.entry.Format >= wire.Format4 {
+	if name.gateway != "" && st.entry.Format.Has(rule.MQTTSessionPositions) {
 		most += ofSessions
 		if name.ofSession() {
 			most = owned - count - ofSessions + maxSessionPositions
@@ -217,7 +218,7 @@ func (st *State) hasPositionRoom(cmd *wire.Command, name consumerName, count int
 	}
 	limit := min(st.limits.Of(capacity.Positions), MaxConsumers)
 	shared := lessReserve(limit) // the rest is only for a credential's first
-	if st.entry.Format < wire.Format5 {
+	if !st.entry.Format.Has(rule.GrowingLimits) {
 		shared = limit / 2
 	}
 	return owned == 1 && all <= limit || owned <= most && all <= shared
@@ -227,7 +228,7 @@ func (st *State) noteDeletion(name consumerName) {
 	if name.gateway == "" {
 		st.lineage.NoteDeletion(name.name)
 	}
-	if st.entry.Format >= wire.Format2 {
+	if st.entry.Format.Has(rule.LateCommandChecks) {
 		*st.changes.deletion(name), st.changes.position = st.entry.At, st.entry.At
 	}
 }
@@ -236,10 +237,10 @@ func (st *State) noteDeletion(name consumerName) {
 func (st *State) dropConsumer(ref flat.Ref) {
 	gone := st.removeConsumer(ref)
 	st.noteDeletion(gone.consumerName)
-	if st.entry.Format >= wire.Format2 {
+	if st.entry.Format.Has(rule.LateCommandChecks) {
 		st.changes.abandon(&gone)
 	}
-	if st.entry.Format < wire.Format2 && st.consumers.slowestOf([]byte(gone.prefix)) == nil {
+	if !st.entry.Format.Has(rule.ReleaseByTopic) && st.consumers.slowestOf([]byte(gone.prefix)) == nil {
 		// Topics that the sweep took for covered may not be any longer.
 		st.retention.sweep = sweep{}
 	}

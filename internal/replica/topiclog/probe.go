@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/logread"
 )
@@ -55,7 +56,7 @@ func (p Probe) IsMarkedNotTruncated(name string) bool {
 func (p Probe) CheckNoneTruncated() error {
 	for _, c := range p.st.consumers.all() {
 		known := c.acceptance
-		if p.st.entry.Format < wire.Format5 {
+		if !p.st.entry.Format.Has(rule.DatedLosses) {
 			known = c.waiverAsAcceptance()
 		}
 		if p.st.release.ledger.lacks(c.search(known)) != logread.LacksNone {
@@ -93,7 +94,7 @@ func (p Probe) CheckIndexes(topic []byte) error {
 			}
 		}
 	}
-	got, exact := st.follows.holding(topic, st.entry.Format), st.entry.Format >= wire.Format5 // earlier formats may hold more
+	got, exact := st.follows.holding(topic, st.entry.Format), st.entry.Format.Has(rule.MixedScopesRelease) // earlier formats may hold more
 	if held != nil && got == nil || exact && got != nil && (held == nil || len(got) != slices.Min(held)) {
 		return fmt.Errorf("%s is held by %q, want the shortest of the lengths %v", topic, got, held)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
 	"corvale.example/harrowgate/internal/replica/limits"
@@ -111,7 +112,7 @@ func (st *State) beginPass() {
 	}
 	raise(&r.bound, []mark{r.cut}, 1)
 	least := st.host.MinAge()
-	if st.entry.Format >= wire.Format3 && st.host.DiskFull() && least == 0 {
+	if st.entry.Format.Has(rule.FullDiskSweepsToHead) && st.host.DiskFull() && least == 0 {
 		raise(&r.bound, []mark{{st.entry.Commit, st.entry.LastRecord, st.entry.Bytes, st.entry.Time}}, 1) // the next mark may be minutes away
 	}
 	raise(&r.bound, marks, sort.Search(len(marks), func(i int) bool {
@@ -168,7 +169,7 @@ func (st *State) releaseTopic(ref flat.Ref, now wire.Commit) (unread wire.Commit
 // for has read it, or an operator has discarded it.
 func (st *State) readThrough(topic []byte) wire.Commit {
 	var read wire.Commit
-	unsure := st.follows.told == Unsure && st.entry.Format >= wire.Format4 || st.follows.told == Awaited || st.releaseIsFrozen()
+	unsure := st.follows.told == Unsure && st.entry.Format.Has(rule.UnsureRegisterKeepsRecords) || st.follows.told == Awaited || st.releaseIsFrozen()
 	if ref := st.consumers.slowestOn(topic); ref != 0 && !unsure && st.follows.holding(topic, st.entry.Format) == nil {
 		if slowest := st.consumers.pool.At(ref); slowest.bits&unscopedFlag == 0 || st.consumers.hasReader(topic) {
 			read = slowest.position
@@ -281,7 +282,7 @@ func captureRelease(st *State) checkpoint.Image {
 		}
 		r.gaps.encode(e)
 		r.kept.encode(e)
-		if format >= wire.Format5 {
+		if format.Has(rule.DatedLosses) {
 			e.Uints(uint64(lastLoss), uint64(lastDiscard), uint64(undated))
 		}
 	}}
@@ -308,7 +309,7 @@ func loadRelease(st *State, d *flat.Decoder) {
 	r.ledger = l
 	r.gaps.decode(d, limits.MaxTopics)
 	r.kept.decode(d)
-	if l.hasMoments = st.entry.Format >= wire.Format5; l.hasMoments {
+	if l.hasMoments = st.entry.Format.Has(rule.DatedLosses); l.hasMoments {
 		l.lastLoss, l.lastDiscard, l.undated = wire.Commit(checkpoint.Bounded(d)), wire.Commit(checkpoint.Bounded(d)), wire.Commit(checkpoint.Bounded(d))
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/mqtt"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -97,7 +98,7 @@ func (st *State) Remake(n Name) error {
 		return fmt.Errorf("consumer %q cannot be made: %w", n.Name, ErrNoRoomForName)
 	case result != wire.OK:
 		return fmt.Errorf("consumer %q cannot be made: the group answers %v", n.Name, result)
-	case n.Format() >= wire.Format6:
+	case n.Format().Has(rule.MQTTRemadePositions):
 		st.remakeSubscription(n)
 	}
 	return nil

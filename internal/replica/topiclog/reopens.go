@@ -3,6 +3,7 @@ package topiclog
 import (
 	"slices"
 
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -12,7 +13,7 @@ import (
 
 // reopens reports whether an operation is such an open. Before format 4 it is one like any other.
 func (st *State) reopens(p *wire.Position) bool {
-	return st.entry.Format >= wire.Format4 && p.Op == wire.PositionOpen && st.lineage.Skips().Holds(p.Made)
+	return st.entry.Format.Has(rule.ReopenAfterRestore) && p.Op == wire.PositionOpen && st.lineage.Skips().Holds(p.Made)
 }
 
 // takenSinceRestore reports whether such an open is of a share that a reader has taken since.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -81,16 +82,16 @@ func (st *State) Retain(size int, empty bool) {
 		r.marks = append(r.marks, mark{st.entry.Commit, st.entry.LastRecord, st.entry.Bytes, st.entry.Time})
 	}
 	share := func(every time.Duration) int { return int(min(sweepMost, sweepLeast+st.entry.Elapsed/every)) }
-	if st.entry.Format >= wire.Format2 {
+	if st.entry.Format.Has(rule.ReleaseByTopic) {
 		n := share(max(sweepEvery, sweepPass/time.Duration(st.topics.slots+1)))
 		if needed := int64(st.topics.slots) * int64(size) * sweepsPerKeep / max(1, st.limits.Current().KeepBytes); !st.host.DiskFull() {
 			n = min(n, share(sweepAtEase)+int(min(needed, sweepMost)))
 		}
-		if st.entry.Format >= wire.Format3 && (empty || n > sweepStep) {
+		if st.entry.Format.Has(rule.BoundedSweep) && (empty || n > sweepStep) {
 			n = sweepStep
 		}
 		mostNew := n
-		if st.entry.Format >= wire.Format6 && !empty && !st.host.DiskFull() && st.RetainedBytes() < 2*uint64(st.limits.Current().KeepBytes) {
+		if st.entry.Format.Has(rule.GradualLedgerEntry) && !empty && !st.host.DiskFull() && st.RetainedBytes() < 2*uint64(st.limits.Current().KeepBytes) {
 			mostNew = share(sweepAtEase) + size/bytesPerNewLeaf
 		}
 		st.releaseTopics(n, mostNew)
@@ -163,7 +164,7 @@ func (st *State) pin() Pin {
 	if f := st.retention.sweep.done; f.topic != 0 {
 		topic := st.topics.name(f.topic)
 		pin = Pin{Commit: f.through, Topic: string(topic)}
-		if c := st.consumers.slowestOf(topic); c != nil && st.entry.Format >= wire.Format2 {
+		if c := st.consumers.slowestOf(topic); c != nil && st.entry.Format.Has(rule.ReleaseByTopic) {
 			pin = Pin{Commit: f.through, Consumer: c.name}
 			if prefix := st.follows.followed(c.gateway, c.prefix); c.standing != active && prefix != nil {
 				pin = Pin{Commit: f.through, Followed: *prefix}
@@ -173,7 +174,7 @@ func (st *State) pin() Pin {
 			pin = Pin{Commit: f.through, Followed: string(prefix)}
 		}
 	}
-	if st.entry.Format < wire.Format2 {
+	if !st.entry.Format.Has(rule.ReleaseByTopic) {
 		if c := st.consumers.slowest(); c != nil && c.position < pin.Commit {
 			pin = Pin{Commit: c.position, Consumer: c.name}
 		}

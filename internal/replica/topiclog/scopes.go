@@ -12,6 +12,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/mqtt"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -273,13 +274,13 @@ func (st *State) noteUse(ref flat.Ref, p *wire.Position) {
 	if p.Unsubscribed && c.isSharedMQTT() {
 		to = max(c.standing, unsubscribed)
 	}
-	st.rescope(ref, filter, c.unscoped && p.Format() < wire.Format5, to)
+	st.rescope(ref, filter, c.unscoped && !p.Format().Has(rule.PositionFilters), to)
 }
 
 // retireStale retires the MQTT positions that keep the sweep from releasing a topic through
 // a commit number, though their gateways do not need them for that.
 func (st *State) retireStale(topic []byte, through wire.Commit) {
-	if st.entry.Format < wire.Format5 || st.consumers.sharedMQTT == 0 {
+	if !st.entry.Format.Has(rule.PositionFilters) || st.consumers.sharedMQTT == 0 {
 		return
 	}
 	for range retireStep {
@@ -317,7 +318,7 @@ func (st *State) makeRoom(gateway string) bool {
 		return false
 	}
 	worth := func(c *consumer) uint8 {
-		return wire.Flag(st.entry.Format >= wire.Format6 && st.release.ledger.preventsRepeat(c), 1)
+		return wire.Flag(st.entry.Format.Has(rule.MQTTRedeliveryGuardsStay) && st.release.ledger.preventsRepeat(c), 1)
 	}
 	least := slices.MinFunc(ended, func(x, y *consumer) int {
 		return cmp.Or(cmp.Compare(worth(x), worth(y)), cmp.Compare(x.updated, y.updated), strings.Compare(x.name, y.name))

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -65,7 +66,7 @@ func (st *State) dropShares(first *consumer) {
 func (st *State) fenceHolder(ref flat.Ref) {
 	c := *st.consumers.at(ref)
 	for _, h := range slices.Clone(st.consumers.holders[c.claim()]) {
-		if h.position == ref || st.entry.Format >= wire.Format4 && h.permitsRead(c.reader(), []byte(c.prefix)) {
+		if h.position == ref || st.entry.Format.Has(rule.FencingAcrossNames) && h.permitsRead(c.reader(), []byte(c.prefix)) {
 			st.setHolder(h.position, 0)
 		}
 	}

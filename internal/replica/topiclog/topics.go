@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
 	"corvale.example/harrowgate/internal/replica/limits"
@@ -112,7 +113,7 @@ func (st *State) TopicFor(name []byte, guess flat.Ref) flat.Ref {
 	if ref := t.find(name); ref != 0 || !st.mayMakeTopic() {
 		return ref
 	}
-	if st.entry.Format < wire.Format2 {
+	if !st.entry.Format.Has(rule.TopicQuotas) {
 		return t.add(name, topic{})
 	}
 	return t.add(name, topic{maker: makerOf(&st.entry.Command.Key)})
@@ -122,14 +123,14 @@ func (st *State) TopicFor(name []byte, guess flat.Ref) flat.Ref {
 func (st *State) mayMakeTopic() bool {
 	t := &st.topics
 	further := t.made.Get(makerOf(&st.entry.Command.Key)) - FirstTopics
-	return t.len() < st.limits.Current().Topics && (st.entry.Format < wire.Format2 || further < 0 || further < st.limits.Current().Topics/2-t.further || st.fleetExplainsTopic())
+	return t.len() < st.limits.Current().Topics && (!st.entry.Format.Has(rule.TopicQuotas) || further < 0 || further < st.limits.Current().Topics/2-t.further || st.fleetExplainsTopic())
 }
 
 func makerOf(credential *wire.Key) uint64 { return flat.Hash(credential) | 1 }
 
 // DigestMark stands for a topic in the digest.
 func (st *State) DigestMark(ref flat.Ref, name []byte) uint64 {
-	if st.entry.Format < wire.Format2 {
+	if !st.entry.Format.Has(rule.TopicNumbersInDigest) {
 		return xxh3.Hash(name)
 	}
 	return uint64(ref) << 40
@@ -165,7 +166,7 @@ func (t *topics) capture(format wire.Format) checkpoint.Image {
 		e.Uint(uint64(view.Last()))
 		numbers, before := checkpoint.SeriesOf(format), []byte(nil)
 		for _, t := range view.Drain() {
-			if name := names.of(t.name); format >= wire.Format5 {
+			if name := names.of(t.name); format.Has(rule.PackedTables) {
 				e.Like(name, before)
 				before = name
 			} else {
@@ -173,7 +174,7 @@ func (t *topics) capture(format wire.Format) checkpoint.Image {
 			}
 			e.Uint(t.records)
 			numbers.Write(e, t.first, t.last)
-			if format >= wire.Format2 {
+			if format.Has(rule.TopicQuotas) {
 				e.Word(t.maker)
 			}
 		}
@@ -184,16 +185,16 @@ func (t *topics) decode(d *flat.Decoder, format wire.Format, numbers checkpoint.
 	var name []byte
 	var v topic
 	for range d.List("topics", limits.MaxTopics) {
-		if format >= wire.Format5 {
+		if format.Has(rule.PackedTables) {
 			name = d.Like(name, t.names.of(v.name), math.MaxUint8)
 		} else {
 			name = checkpoint.Text(d)
 		}
 		v = topic{records: d.Uint(), first: numbers.Read(d), last: numbers.Read(d)}
-		if format >= wire.Format2 {
+		if format.Has(rule.TopicQuotas) {
 			v.maker = d.Word()
 		}
-		if deleted := len(name) == 0 && v.last == 0 && format >= wire.Format3; !deleted {
+		if deleted := len(name) == 0 && v.last == 0 && format.Has(rule.GradualDeletion); !deleted {
 			v.name = t.names.add(name)
 			t.count++
 		}

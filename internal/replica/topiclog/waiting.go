@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -68,10 +69,10 @@ func (w *waiting) allRead(topic []byte, format wire.Format) bool {
 	if w.reading < w.gateways {
 		return false
 	}
-	if format >= wire.Format6 && len(w.plans) > maxPlans {
+	if format.Has(rule.AnyScopesRelease) && len(w.plans) > maxPlans {
 		return w.allHaveOneOf(w.partsOver(topic))
 	}
-	exact := format >= wire.Format5 && len(w.plans) <= maxPlans
+	exact := format.Has(rule.MixedScopesRelease) && len(w.plans) <= maxPlans
 	for _, p := range w.plans {
 		covered := slices.ContainsFunc(p.scopes, func(s Scope) bool { return s.Covers(topic) && (exact || w.parts[s] == w.gateways) })
 		if !covered || !exact { // a scope that all have is in every plan, so any one of them decides

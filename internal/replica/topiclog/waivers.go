@@ -6,6 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/logread"
 )
@@ -118,7 +119,7 @@ func (l *ledger) misses(e extent, after, waived wire.Commit) bool {
 
 // reopened notes, before format 4, that an open has been answered with a position that was there already.
 func (st *State) reopened(ref flat.Ref) {
-	if c := st.consumers.at(ref); st.entry.Format < wire.Format4 && c.opened != 0 && c.waived != 0 {
+	if c := st.consumers.at(ref); !st.entry.Format.Has(rule.ReopenKeepsWaiver) && c.opened != 0 && c.waived != 0 {
 		c.opened = c.position
 		st.consumers.edit(ref, c)
 	}
@@ -165,5 +166,5 @@ func (st *State) missesDiscarded(c *consumer) bool {
 		}
 	}
 	top := l.beneath([]byte(c.prefix))
-	return st.entry.Format >= wire.Format4 && reach > passed && top != 0 && within(top)
+	return st.entry.Format.Has(rule.DiscardsTruncate) && reach > passed && top != 0 && within(top)
 }

@@ -188,7 +188,7 @@ var bugs = append(clockBugs, []bug{
 	},
 	{
 		"a write that its edge took before a revocation runs after it", "internal/replica/revocations/revocations.go",
-		"return cmd.Heard < t.newest && t.entry.Format >= wire.Format2 && t.latest[cmd.Key].commit > cmd.Heard", "return cmd.Heard == 0 && t.entry.Format >= wire.Format2 && t.latest[cmd.Key].commit > cmd.Heard",
+		"return cmd.Heard < t.newest && t.entry.Format.Has(rule.LateCommandChecks) && t.latest[cmd.Key].commit > cmd.Heard", "return cmd.Heard == 0 && t.entry.Format.Has(rule.LateCommandChecks) && t.latest[cmd.Key].commit > cmd.Heard",
 	},
 	{
 		"a late copy of a delete takes a position that was made anew", "internal/gateway/consumer/position.go",
