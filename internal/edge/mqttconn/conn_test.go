@@ -110,7 +110,9 @@ func (r *rig) poll() {
 	}
 	if i := slices.IndexFunc(r.positions, func(p wire.Position) bool { return wire.IsMQTTSessionPosition(string(p.Name)) }); i >= 0 {
 		p := r.positions[i]
-		r.positions = slices.Delete(r.positions, i, i+1)
+		if r.positions = slices.Delete(r.positions, i, i+1); p.Op == wire.PositionDelete {
+			p.Commit = 0 // it is not spared
+		}
 		r.Positioned(r.now, &wire.Positioned{ID: p.ID, Result: wire.OK, Commit: p.Commit, Made: 3})
 		r.poll()
 	}

@@ -185,13 +185,18 @@ func (c *Conn) keepPositions(s *subscription) {
 // undoes returns the commit number through which an open may undo a position's deletions. A later connection may have deleted a gateway's
 // own position for good, so that is a number after which this connection is known to have had the session.
 func (c *Conn) undoes(p *position) wire.Commit {
-	switch {
-	case !c.config.Gateway || !p.own:
+	if !c.config.Gateway || !p.own {
 		return wire.MadeWhenever
-	case c.config.ReadsElsewhere:
-		return max(p.deleted, 1)
 	}
-	return max(p.deleted, wire.Commit(c.session))
+	return max(p.deleted, c.grantedAt())
+}
+
+// grantedAt returns a commit number of the positions' group, after which the connection is known to have had the session.
+func (c *Conn) grantedAt() wire.Commit {
+	if c.config.ReadsElsewhere {
+		return 1
+	}
+	return wire.Commit(c.session)
 }
 
 func (c *Conn) mayOpen(s *subscription, i int) bool {
@@ -297,12 +302,37 @@ func (c *Conn) positioned(s *subscription, i int, m *wire.Positioned) {
 	}
 }
 
+// A deletion deletes positions of the session's own, one at a time. A later connection may have made one anew, so the cluster
+// spares any that was made after a number which the request gives. The connection then checks its session before it gives a higher one.
+type deletion struct {
+	request
+	spared wire.Commit // when the last position that was spared had been made
+}
+
+func (c *Conn) askDeletion(d *deletion, position wire.MQTTSessionPosition) {
+	c.ask(0, &wire.Position{ID: c.send(&d.request), Op: wire.PositionDelete, Commit: max(d.spared, c.grantedAt()), Name: []byte(position.Name())})
+}
+
+// deleted takes the answer, and reports whether the position is gone.
+func (c *Conn) deleted(d *deletion, m *wire.Positioned) (gone bool) {
+	switch {
+	case m.Result == wire.RetryLater:
+		d.request = request{at: c.now + retryPause, ticket: c.askCheck()} // an ousted connection must not go on trying
+	case m.Result == wire.OK && m.Commit != 0:
+		*d = deletion{request{ticket: c.askCheck()}, m.Commit}
+	default:
+		d.request = request{}
+		return true
+	}
+	return false
+}
+
 // leftovers are the positions that the connection must delete: see wire.MQTTSession.Leftovers.
 type leftovers struct {
 	unswept     []wire.MQTTSessionPosition // as the session lists them
 	queued      int                        // how many of the first have joined the queue
 	queue       []wire.MQTTSessionPosition // those of them that are not gone yet
-	sweeping    request
+	sweeping    deletion
 	sweepPutOff bool
 }
 
@@ -314,46 +344,43 @@ func (c *Conn) sweep() {
 	if c.queued < len(c.unswept) {
 		c.queue, c.queued = append(c.queue, c.unswept[c.queued:]...), len(c.unswept)
 	}
-	if c.mayAsk(&c.sweeping, len(c.queue) > 0, c.config.ReadsElsewhere) {
-		c.ask(0, &wire.Position{ID: c.send(&c.sweeping), Op: wire.PositionDelete, Name: []byte(c.queue[0].Name())})
+	if c.mayAsk(&c.sweeping.request, len(c.queue) > 0, c.config.ReadsElsewhere) {
+		c.askDeletion(&c.sweeping, c.queue[0])
 	}
 }
 
 func (c *Conn) swept(m *wire.Positioned) {
-	c.sweeping = request{}
-	if m.Result == wire.RetryLater {
-		c.sweeping = request{at: c.now + retryPause, ticket: c.askCheck()} // a later connection may have made it anew
+	switch {
+	case c.deleted(&c.sweeping, m):
+		c.queue = c.queue[1:]
+	case m.Result == wire.RetryLater:
 		// It goes to the end, since the cluster may have room to delete another but not this one.
-		c.queue, c.sweepPutOff = append(c.queue, c.queue[0]), true
+		c.queue, c.sweepPutOff = append(c.queue[1:], c.queue[0]), true
 	}
-	c.queue = c.queue[1:]
 }
 
 // abandonment is the positions of a gateway's session whose UNSUBSCRIBEs have yet to be stored. Such a position may be what
 // fills the disk, while the UNSUBSCRIBE waits behind a message that needs room. The connection then deletes it first.
 type abandonment struct {
 	abandoned []wire.MQTTSessionPosition
-	deleting  request
+	deleting  deletion
 	deletes   wire.MQTTSessionPosition // by that request
 }
 
 func (c *Conn) deleteAbandoned() {
 	wanted := len(c.abandoned) > 0 && c.messagesPutOff() && !c.ending
-	if wanted && c.deleting == (request{}) {
+	if wanted && c.deleting.request == (request{}) {
 		c.deleting.ticket = c.askCheck() // a later connection may want the position
 	}
-	if c.mayAsk(&c.deleting, wanted, c.config.ReadsElsewhere) {
+	if c.mayAsk(&c.deleting.request, wanted, c.config.ReadsElsewhere) {
 		// It goes to the end, since the cluster may have room to delete another but not this one.
 		c.deletes, c.abandoned = c.abandoned[0], append(c.abandoned[1:], c.abandoned[0])
-		c.ask(0, &wire.Position{ID: c.send(&c.deleting), Op: wire.PositionDelete, Name: []byte(c.deletes.Name())})
+		c.askDeletion(&c.deleting, c.deletes)
 	}
 }
 
 func (c *Conn) deletedAbandoned(m *wire.Positioned) {
-	c.deleting = request{}
-	if m.Result == wire.RetryLater {
-		c.deleting = request{at: c.now + retryPause, ticket: c.askCheck()}
-	} else {
+	if c.deleted(&c.deleting, m) {
 		c.spare(c.deletes)
 	}
 }

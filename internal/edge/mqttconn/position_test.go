@@ -30,3 +30,28 @@ func TestAConnectionThatWasCutOffDoesNotMakeADeletedPositionAgain(t *testing.T) 
 		}
 	}
 }
+
+// While the edge is cut off, a later connection may delete the same leftover, subscribe again, and make the position anew.
+func TestAConnectionThatWasCutOffDoesNotDeleteAPositionThatWasMadeAnew(t *testing.T) {
+	const made = 40
+	for elsewhere, known := range map[bool]wire.Commit{false: 5, true: 1} {
+		for _, check := range []wire.Result{wire.SessionEnded, wire.OK} {
+			r := newRig(t, mqtt.V5)
+			r.format, r.config.ReadsElsewhere = storyFormat, elsewhere // so the rig answers no check
+			r.send(r.Connect("c", true, 0))
+			r.grant(wire.MQTTSession{Leftovers: []wire.MQTTSessionPosition{wire.MQTTSessionPositionOf(r.client, "own/old")}})
+			deletion := r.positions[0]
+			if r.positions = nil; deletion.Op != wire.PositionDelete || deletion.Commit != known {
+				t.Fatalf("it would delete a position that was made after %d: %+v", known, deletion)
+			}
+			r.Positioned(r.now, &wire.Positioned{ID: deletion.ID, Result: wire.OK, Commit: made})
+			if r.poll(); len(r.positions) > 0 || r.sweptAll() {
+				t.Fatal("it goes on before it has checked its session")
+			}
+			r.answer(&wire.Answer{Result: check})
+			if deletes := len(r.positions) > 0; deletes != (check == wire.OK) || deletes && r.positions[0].Commit != made {
+				t.Errorf("after a check that gave %v it asks %+v", check, r.positions)
+			}
+		}
+	}
+}
