@@ -10,39 +10,33 @@ import (
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/replica/topiclog"
 )
 
+// A program that subscribes to a new topic for each reply uses ever more filters.
 func TestAFilterThatReturnsAfterManyOthersRepeatsNoCommand(t *testing.T) {
-	if err := returnToAFilter(t, 14); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestAFilterThatReturnsAfterSixteenOthersWithCommandsRepeatsNone(t *testing.T) {
-	knownbug.Expect(t, returnToAFilter(t, 16))
-}
-
-// returnToAFilter has a gateway use 18 other filters in between, so many of which bring it a command.
-func returnToAFilter(t *testing.T, withCommands int) error {
 	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	valve, _ := c.valveAndControl(1)
 	p, room := c.connectMQTT(valve, 0), c.connectMQTT(c.issue("other-room", pki.RoleGateway), 0)
-	audit := c.connectMQTT(c.issue("audit", pki.RoleConsumer), 0) // it keeps the commands in the log
-	audit.ask(audit.Subscribe(1, 1, "commands/#"), mqtt.SubAck)
-	for i := range 19 {
-		filter := fmt.Sprint("commands/gw/", i)
-		if p.ask(p.Subscribe(1, 1, filter), mqtt.SubAck); i <= withCommands {
-			room.ask(room.Publish(nil, 1, 1, filter, []byte("open")), mqtt.PubAck)
-			p.take("open")
-		}
+	use := func(filter, command string) {
+		p.renewPatience()
+		room.renewPatience()
+		room.ask(room.Publish(nil, 1, 1, filter, []byte(command)), mqtt.PubAck)
+		p.ask(p.Subscribe(1, 1, filter), mqtt.SubAck)
+		p.take(command)
 		p.ask(p.Unsubscribe(2, filter), mqtt.UnsubAck)
 	}
-	room.ask(room.Publish(nil, 1, 1, "commands/gw/0", []byte("close")), mqtt.PubAck)
-	p.ask(p.Subscribe(1, 1, "commands/gw/0"), mqtt.SubAck)
-	if got := p.ask(nil, mqtt.Publish).Payload; string(got) != "close" {
-		return fmt.Errorf("%q came again", got)
+	for i := range topiclog.MaxGatewayFilters {
+		use(fmt.Sprint("commands/gw/", i), "open")
 	}
-	return nil
+	p.expectRefusal(p.Subscribe(1, 1, "commands/gw/more"), mqtt.SubAck, mqtt.OverQuota)
+	use("commands/gw/0", "close")
+
+	c.command(argv("topics commands/gw/ --delete --discard"))
+	c.eventually("there is room for another filter", func() error {
+		_, err := p.Ask(p.Subscribe(1, 1, "commands/gw/more"), mqtt.SubAck)
+		return err
+	})
 }
 
 func TestACleanStartEndsThePositionOfASessionThatItsGroupsSalvageLost(t *testing.T) {

@@ -294,7 +294,7 @@ func (c *Conn) positioned(s *subscription, i int, m *wire.Positioned) {
 	case m.Result == wire.Forbidden && s.trunk != nil && !p.opened && !p.notInherited:
 		p.notInherited = true
 	case m.Result == wire.Refused:
-		c.refuse(s, mqtt.Errorf(mqtt.OverQuota, "%q has as many named positions as it may; an operator can delete those of old subscriptions", c.config.Name))
+		c.refuse(s, mqtt.Errorf(mqtt.OverQuota, "%q has as many named positions as it may; an operator can delete those of old subscriptions, or discard their topics", c.config.Name))
 	case p.opened && s.granted: // an operator or a salvage has taken it, and the next connection opens it anew
 		c.refuse(s, mqtt.Errorf(mqtt.Unavailable, "position %q was answered %v", p.name, m.Result))
 	default:

@@ -188,4 +188,8 @@ const (
 	// Fleet commands.
 
 	FleetNamedSender Rule = 7 // a status or a cancellation may name the command's sender
+
+	// MQTT.
+
+	MQTTRedeliveryGuardsKept Rule = 7 // an ended subscription's position is never deleted for room if that could redeliver a command, and a gateway may have 256
 )

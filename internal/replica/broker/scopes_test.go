@@ -139,6 +139,23 @@ func TestOnlyEndedSubscriptionsGiveWayAtAGatewaysLimit(t *testing.T) {
 	}
 }
 
+func TestAnEndedSubscriptionThatPreventsARepeatGivesWayOnlyInFormat6(t *testing.T) {
+	for format, kept := range map[wire.Format]int{wire.Format6: topiclog.MaxGatewayConsumers, wire.Format7: topiclog.MaxGatewayFilters} {
+		p := filteringPrimary()
+		p.upgradeTo(format)
+		p.onFilter(t, "audit", "replies/#", wire.Position{Op: wire.PositionOpen}) // which keeps the records
+		for i := range topiclog.MaxGatewayFilters {
+			p.put(t, fmt.Sprint("replies/", i))
+			p.readFilter(t, "gw", fmt.Sprint("replies/", i), true)
+		}
+		p.requireRestartChangesNothing(t)
+		result := p.onFilter(t, "gw", "replies/more", wire.Position{Op: wire.PositionOpen})
+		if has := len(p.Consumers()()) - 1; has != kept || (result == wire.Refused) != (format == wire.Format7) {
+			t.Errorf("in format %d the gateway has %d positions, and one more is answered %v", format, has, result)
+		}
+	}
+}
+
 func TestAPositionOfFormat4ReleasesNothingThatItsFilterMayHaveLeftOut(t *testing.T) {
 	const filter = "meters/+/energy"
 	for _, tc := range []struct {

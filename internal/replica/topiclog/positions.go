@@ -17,6 +17,7 @@ const (
 	MaxConsumers        = capacity.MaxGateways - 1 // in all, however far their limit grows
 	MaxOwnedConsumers   = 1024                     // of one consumer or admin, and in all in format 1
 	MaxGatewayConsumers = 16                       // of one gateway
+	MaxGatewayFilters   = 256                      // of one gateway, with those of ended MQTT subscriptions that makeRoom keeps
 	// From format 4 on, those of a gateway's MQTT sessions are counted apart. Half may await their deletion.
 	maxSessionPositions = 2 * wire.MaxMQTTClients * wire.MaxMQTTSubscriptions
 )
@@ -165,7 +166,7 @@ func (st *State) addConsumer(name consumerName, p *wire.Position) (wire.Result, 
 		return wire.Forbidden, 0
 	case lack != logread.LacksNone:
 		return wire.Truncated, st.highestReleased()
-	case !st.hasPositionRoom(cmd, name, int(count)) && (!st.makeRoom(name.gateway) || !st.hasPositionRoom(cmd, name, int(count))):
+	case !st.hasPositionRoom(cmd, name, int(count), 0) && !st.hasPositionRoom(cmd, name, int(count), st.makeRoom(name.gateway)):
 		return wire.Refused, 0
 	}
 	ref := st.makePosition(name, p, start)
@@ -200,15 +201,15 @@ func (st *State) makePosition(name consumerName, p *wire.Position, start wire.Pl
 	return ref
 }
 
-// hasPositionRoom reports whether the running command's credential may make so many positions.
-func (st *State) hasPositionRoom(cmd *wire.Command, name consumerName, count int) bool {
+// hasPositionRoom reports whether the running command's credential may make so many positions, beside those that makeRoom has kept.
+func (st *State) hasPositionRoom(cmd *wire.Command, name consumerName, count, kept int) bool {
 	had, ofSessions := st.consumers.owned(string(cmd.Name))
 	all, owned, most := st.consumers.len()+count, had+count, MaxOwnedConsumers
 	if !st.entry.Format.Has(rule.PositionQuotas) {
 		return all <= MaxOwnedConsumers
 	}
 	if cmd.Gateway {
-		most = MaxGatewayConsumers
+		most = min(MaxGatewayConsumers+kept, MaxGatewayFilters)
 	}
 	if name.gateway != "" && st.entry.Format.Has(rule.MQTTSessionPositions) {
 		most += ofSessions

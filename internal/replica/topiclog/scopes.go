@@ -305,9 +305,9 @@ func (c *consumers) isStale(v *consumer, topic []byte, held bool) bool {
 	})
 }
 
-// makeRoom deletes the position that a gateway has left unused for longest, of those whose subscriptions have ended.
-// From format 6 on, one whose deletion could redeliver a command goes last. It reports whether there was one.
-func (st *State) makeRoom(gateway string) bool {
+// makeRoom deletes the position that a gateway has left unused for longest, of those whose subscriptions have ended. One whose deletion
+// could redeliver a command goes last in format 6. Later formats keep it, and makeRoom then returns how many ended positions are left.
+func (st *State) makeRoom(gateway string) (kept int) {
 	var ended []*consumer
 	for ref := range st.consumers.ofGateway(gateway) {
 		if c := st.consumers.at(ref); c.standing != active {
@@ -315,16 +315,23 @@ func (st *State) makeRoom(gateway string) bool {
 		}
 	}
 	if len(ended) == 0 {
-		return false
+		return 0
 	}
+	keeps := st.entry.Format.Has(rule.MQTTRedeliveryGuardsKept)
 	worth := func(c *consumer) uint8 {
-		return wire.Flag(st.entry.Format.Has(rule.MQTTRedeliveryGuardsStay) && st.release.ledger.preventsRepeat(c), 1)
+		discarded := keeps && c.position <= st.discards.Of([]byte(c.prefix)) // the ledger learns of that much later
+		return wire.Flag(st.entry.Format.Has(rule.MQTTRedeliveryGuardsStay) && st.release.ledger.preventsRepeat(c) && !discarded, 1)
 	}
 	least := slices.MinFunc(ended, func(x, y *consumer) int {
 		return cmp.Or(cmp.Compare(worth(x), worth(y)), cmp.Compare(x.updated, y.updated), strings.Compare(x.name, y.name))
 	})
-	st.dropConsumer(st.consumers.find(least.consumerName))
-	return true
+	if keeps && worth(least) != 0 {
+		return len(ended)
+	}
+	if st.dropConsumer(st.consumers.find(least.consumerName)); keeps {
+		return len(ended) - 1
+	}
+	return 0
 }
 
 // preventsRepeat reports whether a position may have passed a record that the log still has.
