@@ -3,14 +3,12 @@ package test
 import (
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/local/localtest"
 	"corvale.example/harrowgate/internal/lab/releases"
@@ -18,7 +16,7 @@ import (
 )
 
 func TestAReleasesBackupAndStandbyGoOn(t *testing.T) {
-	release := buildRelease(t, releases.Format5)
+	release := buildRelease(t, releases.Format6)
 	east, to, out := release.start(t), t.TempDir(), filepath.Join(t.TempDir(), "west")
 	before := east.store("before", 3)
 	release.run(east, "backup", "--to", to, "--timeout", "50s")
@@ -59,7 +57,7 @@ func (c *cluster) upgradeWithAStop() {
 }
 
 func TestAReleasesBackupAndStandbyStopLoudlyAtTheSwitchAndLoseNothing(t *testing.T) {
-	west, copied, stored := buildRelease(t, releases.Format5).leaveStandbyBehind(t)
+	west, copied, stored := buildRelease(t, releases.Format6).leaveStandbyBehind(t)
 	west.commandFails(argv("promote --rehearsal"), "nothing was promoted", "upgrade")
 	west.restartAsToday()
 	west.awaitStandby(copied)
@@ -68,15 +66,9 @@ func TestAReleasesBackupAndStandbyStopLoudlyAtTheSwitchAndLoseNothing(t *testing
 }
 
 func TestAReleasesOwnPromoteRefusesAStandbyThatStoppedAtTheSwitch(t *testing.T) {
-	release := buildRelease(t, releases.Format5)
+	release := buildRelease(t, releases.Format6)
 	west, _, _ := release.leaveStandbyBehind(t)
-	var shown error
-	if said, err := exec.CommandContext(west.ctx(), release.binary, "promote", "--rehearsal", "--dir", west.Dir).CombinedOutput(); err == nil {
-		shown = fmt.Errorf("it succeeds, and says %s", said)
-	} else {
-		t.Logf("it says %s", said)
-	}
-	knownbug.Expect(t, shown)
+	expectRefusal(t, listOf(release.binary, "promote", "--rehearsal", "--dir", west.Dir), "nothing was promoted")
 }
 
 // leaveStandbyBehind upgrades a cluster and its backup, but not its standby. The backup has all that is stored, through the time copied.

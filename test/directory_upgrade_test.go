@@ -21,7 +21,7 @@ func TestAFolderOfTheLastReleaseBringsItsFactsToTheDirectory(t *testing.T) {
 
 	release.run(c, argv("limits --sessions 77")...)
 	release.run(c, argv("add-edge 127.0.1.1")...)
-	c.commandFails(argv("remove-edge 2"), "a version before 0.5.0")
+	c.commandFails(argv("remove-edge 2"), wire.TooOld)
 
 	c.must(c.EachReplica((*local.Replica).Stop), local.Each(c.Edges, (*local.Node).Stop))
 	expectRefusal(t, []string{release.binary, "credential", "revoke", "thief", "--timeout", "200ms", "--dir", c.Dir}, "pending")

@@ -111,7 +111,7 @@ func TestEachReplacementGetsTheBudgetInUse(t *testing.T) {
 }
 
 func TestAReplacementBeforeTheSwitchCanBeRolledBack(t *testing.T) {
-	old := buildRelease(t, releases.Format5)
+	old := buildRelease(t, releases.Format6)
 	c := old.start(t)
 	_, backups := c.roles()
 	dead := backups[0]

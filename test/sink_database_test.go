@@ -478,37 +478,34 @@ func TestAFrozenSinkOfAnotherUserDoesNotBlockItsSuccessor(t *testing.T) {
 	o.expectPayloads(stored)
 }
 
-// freezeOldSink leaves a sink of 0.5.0 in a COPY, with keys in a unique index. It returns the payloads so far, and the command of such a sink.
-func freezeOldSink(t *testing.T) (*backOffice, []string, func(...string) *exec.Cmd) {
-	released := buildRelease(t, releases.Format5)
-	o := startCalm(t, local.Options{Replicas: 3, Edges: 1}).backOffice()
-	old := func(more ...string) *exec.Cmd {
-		return exec.CommandContext(t.Context(), released.binary, o.folderArgs(o.sink(more...)...)[1:]...)
+func TestASinkGoesOnInTheTablesOfEarlierReleases(t *testing.T) {
+	for _, commit := range []string{releases.Format5, releases.Format6} {
+		t.Run(commit, func(t *testing.T) {
+			released, o := buildRelease(t, commit), startCalm(t, local.Options{Replicas: 3, Edges: 1}).backOffice()
+			old := func() error {
+				return exec.CommandContext(t.Context(), released.binary, o.folderArgs(o.sink()...)[1:]...).Run()
+			}
+			before := o.store("before", 3)
+			o.must(old())
+			during := o.store("during", 3)
+			o.command(o.sink())
+			after := o.store("after", 3)
+			o.must(old()) // as after a rollback
+			o.command(o.sink())
+			o.expectPayloads(before, during, after)
+		})
 	}
-	before := o.store("before", 3)
-	o.must(old().Run())
-	o.db.Exec("CREATE UNIQUE INDEX ON readings (replica_group, commit, view)")
-	o.onEachRow("PERFORM pg_sleep(3600) WHERE current_setting('application_name') = 'frozen'")
-	during, frozen := o.store("during", 3), old("--follow", "--dsn", o.db.DSN+" application_name=frozen")
-	o.must(frozen.Start())
-	t.Cleanup(func() { _ = frozen.Wait() })
+}
+
+func TestASinkTakesOverFromAnotherUsersFrozenOneThatCannotStageRows(t *testing.T) {
+	o := calmBackOffice(t)
+	o.db.Exec(`CREATE UNIQUE INDEX ON readings (replica_group, commit, view); CREATE USER first; CREATE USER second;
+		GRANT ALL ON readings, harrowgate_sinks TO first, second; REVOKE TEMPORARY ON DATABASE postgres FROM PUBLIC`)
+	o.onEachRow("PERFORM pg_sleep(3600) WHERE current_user = 'first'")
+	o.store("a", 3)
+	frozen := o.follow("--dsn", o.db.DSN+" user=first")
 	o.awaitSQL("SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
 	o.must(frozen.Process.Signal(syscall.SIGSTOP))
-	return o, append(before, during...), old
-}
-
-func TestASinkTakesOverFromAFrozenOneOfTheLastRelease(t *testing.T) {
-	o, before, old := freezeOldSink(t)
-	o.command(o.sink())
-	after := o.store("after", 3)
-	o.must(old().Run()) // as after a rollback
-	o.command(o.sink())
-	o.expectPayloads(before, after)
-}
-
-func TestASinkTakesOverFromAnotherUsersFrozenOneOfTheLastRelease(t *testing.T) {
-	o, _, _ := freezeOldSink(t)
-	o.db.Exec("CREATE USER second; GRANT ALL ON readings, harrowgate_sinks TO second; ALTER TABLE harrowgate_sinks ADD witness jsonb")
 	_, err := o.tryCommand(o.sink("--timeout", "5s", "--dsn", o.db.DSN+" user=second")...)
 	if err != nil {
 		o.must(mentions(err.Error(), []string{"has failed for 5s"}))

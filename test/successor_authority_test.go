@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/client"
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/releases"
 	"corvale.example/harrowgate/internal/ops/config"
@@ -33,12 +32,10 @@ func TestASuccessorWorksUnderAnAuthorityThatAllowsOnlyItsParentsID(t *testing.T)
 	meetConstrainedSuccessor(t)
 }
 
-func TestAReleasesClientAcceptsAConstrainedSuccessorThatANewerOneHasMet(t *testing.T) {
+func TestAnOldClientWithItsOwnFoldersAcceptsAConstrainedSuccessor(t *testing.T) {
 	release, w := buildRelease(t, releases.Format5), meetConstrainedSuccessor(t)
 	publish := fmt.Sprintf("echo x | %s publish meters/gw/a --edges %s ", release.binary, w.Gateways()[0])
 	w.run("mkdir apart; cp gw.pem apart; export XDG_STATE_HOME=$PWD/apart; " + publish + "--credential apart/gw.pem --timeout 50s")
-	_, err := w.try(publish + "--credential gw.pem --timeout 3s")
-	knownbug.Expect(t, err)
 }
 
 // meetConstrainedSuccessor returns one whose authority allows only its parent's id. A client has written to it with gw.pem.

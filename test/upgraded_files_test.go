@@ -12,7 +12,6 @@ import (
 	"testing"
 
 	"corvale.example/harrowgate/internal/lab/local"
-	"corvale.example/harrowgate/internal/lab/local/localtest"
 	"corvale.example/harrowgate/internal/lab/releases"
 	"corvale.example/harrowgate/internal/proto/cursor"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -61,7 +60,7 @@ func TestFoldersFromAReleasesResizeAndSplitStillWork(t *testing.T) {
 		c.must(err, local.Each(made, (*local.Replica).Start))
 		c.finishResize()
 	}
-	c.restartEachAs(localtest.Binary(t))
+	c.upgradeWithAStop()
 
 	for _, r := range []*local.Replica{c.Group(0)[1], c.Group(1)[1]} {
 		c.must(r.Kill())
@@ -71,7 +70,11 @@ func TestFoldersFromAReleasesResizeAndSplitStillWork(t *testing.T) {
 	}
 	c.publish(c.client(movedName("late"), 1), "moved", "after")
 	c.command(argv("consume moved"), "before\nafter\n")
-	c.resize("resize 3 --group 0")
+	for _, r := range c.planResize("resize 3 --group 0") {
+		r.Command[0] = localtest.Binary(t)
+		c.must(r.Start())
+	}
+	c.finishResize()
 	c.expectSize(0, 3)
 }
 
@@ -81,7 +84,7 @@ func TestAnOldOutboxWithFarDeadlinesDrainsAfterTheUpgrade(t *testing.T) {
 		drainFarDeadlinesAfter(t, func(c *cluster) {
 			c.restartEachAs(buildRelease(t, releases.Format5).binary)
 			c.awaitFormat(wire.Format5)
-			c.restartEachAs(localtest.Binary(t))
+			c.upgradeWithAStop()
 		})
 	})
 }

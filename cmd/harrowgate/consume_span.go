@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"time"
 
@@ -64,11 +63,9 @@ func (f *follower) useClustersDate(ctx context.Context, patient bool) error {
 			Time int64 `json:"time_ms"`
 		}
 		err := f.call(ctx, question.TimePath, "", intoJSON(&answer))
-		switch refusal, refused := errors.AsType[*callRefusalError](err); {
+		switch _, refused := errors.AsType[*callRefusalError](err); {
 		case err == nil:
 			return f.chooseTimes(time.UnixMilli(answer.Time).Add(-time.Since(f.began)))
-		case refused && refusal.status == http.StatusBadRequest:
-			return nil // an edge of 0.5.0 does not tell the date at this port
 		case refused || !patient || ctx.Err() != nil:
 			return fmt.Errorf("ask for the cluster's date: %w", err)
 		}

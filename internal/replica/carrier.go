@@ -73,7 +73,7 @@ type carriedLog struct {
 
 func (l *carriedLog) Term() uint64 {
 	n := l.node
-	if n.term == nil || !n.applied.Configured || !n.serving() || n.Format() < wire.Format5 {
+	if n.term == nil || !n.applied.Configured || !n.serving() || n.Format() < wire.OldestFormat {
 		return 0
 	}
 	if l.term != n.term {

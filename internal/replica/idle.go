@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/budget"
 	"corvale.example/harrowgate/session"
@@ -70,7 +69,7 @@ func (n *Node) watchSweep(now time.Duration) {
 // timeStandsStill reports whether entries must leave log time as it is, because sessions and receipts
 // would run out while nobody can renew them. On a full disk leases are frozen, but MQTT sessions still expire.
 func (n *Node) timeStandsStill() bool {
-	return n.lacksGateways() || n.shutsOutConsumer() && (!n.agesAlone() || !n.term.ageing.Due(n.applied.due.AgesIn))
+	return n.lacksGateways() || n.shutsOutConsumer() && (!n.applied.due.Ages || !n.term.ageing.Due(n.applied.due.AgesIn))
 }
 
 func (n *Node) lacksGateways() bool {
@@ -87,13 +86,10 @@ func (n *Node) shutsOutConsumer() bool {
 	return slices.ContainsFunc(n.applied.due.Absent, func(c broker.AbsentConsumer) bool { return !n.term.ration.WouldAdmit(&s, c) })
 }
 
-// agesAlone reports whether an age limit waits for log time, and an entry can bring that without expiring such a session.
-func (n *Node) agesAlone() bool { return n.applied.due.Ages && n.term.format >= wire.Format6 }
-
 // countTime counts the time on a full disk, for an entry to carry later.
 func (n *Node) countTime(now time.Duration) {
 	t, shutOut := n.term, n.shutsOutConsumer()
-	counts := n.applied.due.Pending && !n.lacksGateways() && (!shutOut || n.agesAlone())
+	counts := n.applied.due.Pending && !n.lacksGateways() && (!shutOut || n.applied.due.Ages)
 	t.ageing.Tick(now, counts)
 	t.shutOut = t.shutOut || counts && shutOut
 }

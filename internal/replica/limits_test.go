@@ -1,30 +1,13 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
-
-// See journal/bugs/one-upgraded-replica-stopped-a-cluster-in-format-4.md.
-func TestALogFromBeforeFormat5LeavesNoEdgeBehindThatConnectsAfterTheElection(t *testing.T) {
-	c := newCluster(t, func(c *Config) { c.Format = wire.Format4 })
-	for _, n := range c.nodes {
-		n.config.Format = wire.LatestFormat
-	}
-	c.restartAll()
-	c.pass(10 * time.Second)
-	_, err := c.primary().Connect(wire.Format5, func([]byte) {})
-	if err != nil && !errors.Is(err, ErrOldFormat) {
-		t.Fatal(err)
-	}
-	knownbug.Expect(t, err)
-}
 
 // See journal/bugs/small-commits-never-drained-full-disk.md.
 func TestAwaitedCommitsOfRecordsSmallerThanACommitKeepTheLogWithinItsBudget(t *testing.T) {

@@ -17,7 +17,7 @@ func TestAChildsCounterGetsItsGatewaysDatagramsAndRefusesOldOnes(t *testing.T) {
 		name += "x"
 	}
 	defer d.hub.Workers.Wait()
-	state := wire.State{Format: wire.Format5, View: 1, Commit: 2, Serving: true, Primary: true, Replicas: 1, Clock: 1_900_000_000_000}
+	state := wire.State{Format: wire.OldestFormat, View: 1, Commit: 2, Serving: true, Primary: true, Replicas: 1, Clock: 1_900_000_000_000}
 	err := d.hub.Core.Uplink.Frame(d.hub.Lock(), 0, state.Append(nil))
 	if d.hub.Unlock(); err != nil {
 		t.Fatal(err)

@@ -275,9 +275,7 @@ func (d *Desk) StampedTicket(ring *seal.Ring, unix uint32, id *edge.Identity, ex
 	if holder.Format5 {
 		holder.Follow, holder.Format6 = id.Follow, id.Speaks >= wire.Format6
 	}
-	if d.core.Uplink.Format() >= wire.Format6 {
-		holder.Precedents = id.Precedents
-	}
+	holder.Precedents = id.Precedents
 	if m.Sealed, m.End = ring.Issue(unix, &holder, keys, d.random); m.Sealed == nil {
 		holder.Follow = nil // a ticket that is only for writing may still fit
 		m.Sealed, m.End = ring.Issue(unix, &holder, keys, d.random)

@@ -139,6 +139,9 @@ func (c *call) exchangeWithSigner() error {
 		return err
 	}
 	_, _ = io.Copy(io.Discard, c.r.Body) // only after the body's end does net/http notice that a caller has gone
+	if report.Census != nil && report.Number == 0 {
+		return &wire.Error{Code: wire.CodeForbidden, Text: "this signer runs " + wire.TooOld + "; upgrade it"}
+	}
 	work, err := c.door.Desk.Exchange(c.r.Context(), report)
 	if err == nil {
 		work.Trusted = c.door.Own.Current().Anchors()
@@ -157,13 +160,6 @@ func (c *call) bind() error {
 		first, err := cluster.Groups[0]()
 		if err != nil {
 			return nil, err
-		}
-		h := c.door.Groups.Now().Set[0].Hub
-		h.Lock()
-		format := h.Core.Uplink.Format()
-		h.Unlock()
-		if format < wire.Format6 {
-			return nil, nil
 		}
 		answer, err := first.Ask(ctx, first.Primary, &question.Question{Bind: &order})
 		return answer.Taken, err

@@ -24,7 +24,7 @@ func TestACallerThatASplitHasMovedGoesByItsNewGroupsClock(t *testing.T) {
 	c.seat.Place(parent, &c.identity)
 	parent.Divide(child, func(now time.Duration) { parent.Core.Divide(now, child.Core) })
 	for h, jumped := range map[*hub.Hub]uint64{parent: jump, child: 0} {
-		state := wire.State{Format: wire.Format5, View: 1, Commit: 2, Serving: true, Primary: true, Replicas: 3, Clock: date + jumped, Lead: int64(jumped), Skipped: jumped}
+		state := wire.State{Format: wire.OldestFormat, View: 1, Commit: 2, Serving: true, Primary: true, Replicas: 3, Clock: date + jumped, Lead: int64(jumped), Skipped: jumped}
 		if err := h.Core.Uplink.Frame(0, 0, state.Append(nil)); err != nil {
 			t.Fatal(err)
 		}

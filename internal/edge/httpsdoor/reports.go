@@ -10,21 +10,13 @@ import (
 )
 
 // A gateway raises its position by a bare number, which does not say which fleet commands its program has had.
-// So from format 6 on, the edge reports to the log what the gateway's reads show of that. Commands are all in the first group.
+// So the edge reports to the log what the gateway's reads show of that. Commands are all in the first group.
 
 // reportPatience is how long an answer waits for one round of reports, unless answerWait is longer.
 const reportPatience = 2 * time.Second
 
 // readsAreReported says whether that applies to the caller.
-func (c *call) readsAreReported() bool {
-	if c.identity.Role != edge.Gateway {
-		return false
-	}
-	h := c.layout.Set[0].Hub
-	h.Lock()
-	defer h.Unlock()
-	return h.Core.Uplink.Format() >= wire.Format6
-}
+func (c *call) readsAreReported() bool { return c.identity.Role == edge.Gateway }
 
 func (c *call) reader() uint64 { return wire.ReaderOf(wire.KeyOf(c.identity.Name)) }
 

@@ -21,7 +21,7 @@ func (*seated) Close(*wire.Error) {}
 func TestASeatFollowsItsGatewayToAHubWithALockOfItsOwn(t *testing.T) {
 	log, m := slog.New(slog.DiscardHandler), &wire.Map{Roots: 1}
 	hubs := []*Hub{New(edge.Config{Replicas: 3}, log)}
-	state := wire.State{Format: wire.Format5, View: 1, Commit: 2, Serving: true, Primary: true, Replicas: 3}
+	state := wire.State{Format: wire.OldestFormat, View: 1, Commit: 2, Serving: true, Primary: true, Replicas: 3}
 	if err := hubs[0].Core.Uplink.Frame(hubs[0].now(), 0, state.Append(nil)); err != nil {
 		t.Fatal(err)
 	}

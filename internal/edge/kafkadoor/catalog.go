@@ -139,7 +139,7 @@ type catalogs struct {
 }
 
 // AppendHello implements links.Kafka.
-func (cs *catalogs) AppendHello(frames []byte, format wire.Format) []byte {
+func (cs *catalogs) AppendHello(frames []byte) []byte {
 	self := cs.self.Load()
 	if self == nil {
 		return frames
@@ -149,7 +149,7 @@ func (cs *catalogs) AppendHello(frames []byte, format wire.Format) []byte {
 	defer cs.taking.Unlock()
 	recent := time.Now().Add(-reachedWithin)
 	for group, at := range &cs.heardAt {
-		if at.After(recent) && format >= wire.Format6 {
+		if at.After(recent) {
 			hello.Door.Reaches |= 1 << group
 		}
 	}

@@ -95,12 +95,7 @@ func (d *Door) Serve(ctx context.Context, acceptor *accept.Acceptor, l *net.TCPL
 
 func (d *Door) tick(ctx context.Context) {
 	var nudgeAt []time.Duration
-	var early uint64
 	for layout := d.groups.Now(); pause(ctx, tickInterval); {
-		// A group's members must read its offsets in format 6 to be known as its readers, so they join again at the switch.
-		formerly := early
-		early = d.inFormat5()
-		switched := formerly&^early != 0
 		outage := d.outage()
 		now := d.lock()
 		d.coordinator.SetOutage(now, outage)
@@ -113,7 +108,7 @@ func (d *Door) tick(ctx context.Context) {
 			d.nudges.Add(1)
 		}
 		for _, key := range d.coordinator.Keys() {
-			if switched || d.coordinates(key) != 0 {
+			if d.coordinates(key) != 0 {
 				d.coordinator.Resign(key)
 			} else if nudge {
 				d.coordinator.Rebalance(now, key)
@@ -122,18 +117,6 @@ func (d *Door) tick(ctx context.Context) {
 		d.coordinator.Tick(now)
 		d.mu.Unlock()
 	}
-}
-
-// inFormat5 returns a bit for each group that is in format 5.
-func (d *Door) inFormat5() (bits uint64) {
-	for index, g := range d.groups.Now().Set {
-		g.Hub.Lock()
-		if g.Hub.Core.Uplink.Format() == wire.Format5 {
-			bits |= 1 << index
-		}
-		g.Hub.Unlock()
-	}
-	return bits
 }
 
 // pause waits, and reports false if ctx ends first.

@@ -49,18 +49,10 @@ func errand[T any](ctx context.Context, c *conn, group int, start func(now time.
 }
 
 // try sends a request once. Without an answer the result is wire.RetryLater, and the request may still run.
-// A group in format 5 is not told of the client, and the result is wire.Invalid if that is not enough.
 func (c *conn) try(ctx context.Context, group int, m *wire.KafkaRequest) *wire.KafkaAnswer {
 	cmd := wire.Command{Kind: wire.KindKafka, Key: wire.KeyOf(c.identity.Name), Name: []byte(c.identity.Name)}
 	a := errand(ctx, c, group, func(now time.Duration, core *edge.Core, done func(*wire.KafkaAnswer)) {
-		sent := *m
-		if core.Uplink.Format() < wire.Format6 {
-			if sent.Client = 0; sent.Format() == wire.Format6 {
-				done(&wire.KafkaAnswer{Result: wire.Invalid})
-				return
-			}
-		}
-		cmd.Heard, cmd.Body = core.Uplink.Heard(), sent.AppendBody(nil)
+		cmd.Heard, cmd.Body = core.Uplink.Heard(), m.AppendBody(nil)
 		core.Errand(now, &cmd, func(m wire.Message) {
 			a, _ := m.(*wire.KafkaAnswer)
 			done(a)

@@ -74,7 +74,7 @@ func (f *fetch) settleDoubts(ctx context.Context) (readOn bool) {
 }
 
 // settle returns the code for one doubt. head gives the number of a barrier that is sent now, or 0 if none passes.
-// standing gives the part's answer to wire.KafkaRecognize, whose result is wire.Invalid in format 5.
+// standing gives the part's answer to wire.KafkaRecognize.
 func (f *fetch) settle(p *part, head func() wire.Commit, standing func() wire.KafkaPlace) kafka.Code {
 	if p.doubt == beyondLog {
 		// The answer's replica and its barrier may both have been behind a record that the client has had.

@@ -75,7 +75,7 @@ type Keys interface {
 // Kafka is what an edge's Kafka door tells the replicas, and learns from them. Its methods must not take a hub's lock.
 type Kafka interface {
 	// AppendHello appends a KafkaHello frame for a group in that format, if the door is open.
-	AppendHello(frames []byte, format wire.Format) []byte
+	AppendHello(frames []byte) []byte
 	// TakeCatalog takes the body of a group's KafkaCatalog frame.
 	TakeCatalog(group int, body []byte) error
 }
@@ -163,7 +163,7 @@ func (s *Links) checkReplica(conn *tls.Conn, to *lineup, index int) error {
 		return fmt.Errorf("%s answered where the configuration has %s", id.Name, want)
 	}
 	if id.Speaks < wire.OldestFormat {
-		return fmt.Errorf("%s runs a version before 0.6.0, which this version does not work beside: stop every node, and upgrade them all", id.Name)
+		return fmt.Errorf("%s runs %s, which this version does not work beside: stop every node, and upgrade them all", id.Name, wire.TooOld)
 	}
 	peer, _ := pki.PeerIdentity(conn.ConnectionState()) // Identify has read it
 	return cmp.Or(peer.CheckLineup(int(to.number)), s.checkIn(to, index, id))
@@ -354,8 +354,8 @@ func (l *link) appendPing(frames []byte) []byte {
 	if l.isCurrent() && l.hub.Core.Uplink.Unfit(now, l.index) {
 		frames = wire.AppendEmpty(frames, wire.TypeUnfit)
 	}
-	if format := l.hub.Core.Uplink.Format(); l.Kafka != nil && format >= wire.Format5 {
-		frames = l.Kafka.AppendHello(frames, format)
+	if l.Kafka != nil && l.hub.Core.Uplink.Format() != 0 {
+		frames = l.Kafka.AppendHello(frames)
 	}
 	heard := l.hub.Core.Uplink.Heard()
 	if l.lostAt != 0 {

@@ -20,7 +20,7 @@ func TestAMovedClientGoesByItsNewGroupsClockOnceThatIsKnown(t *testing.T) {
 	c := &client{door: d, home: &d.homes[0]}
 	c.seat.Place(child, &c.identity)
 	for years, h := range []*hub.Hub{parent, child} {
-		state := wire.State{Format: wire.Format5, View: 1, Commit: 2, Serving: true, Primary: true, Replicas: 3, Clock: date + uint64(years)*year + year/2}
+		state := wire.State{Format: wire.OldestFormat, View: 1, Commit: 2, Serving: true, Primary: true, Replicas: 3, Clock: date + uint64(years)*year + year/2}
 		if err := h.Core.Uplink.Frame(0, 0, state.Append(nil)); err != nil {
 			t.Fatal(err)
 		}

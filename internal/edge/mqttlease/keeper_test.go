@@ -31,7 +31,7 @@ func TestConnectionsMayEndOnOtherGoroutinesWhileTheDiskIsFull(t *testing.T) {
 	// tick has a primary answer the keeper. One whose disk is full logs nothing.
 	tick := func(full bool) {
 		now += wire.MQTTRenewEvery
-		must(t, core.Uplink.Frame(now, 0, (&wire.State{Format: wire.Format5, View: 1, Commit: 1, Serving: true, Primary: true, Full: full}).Append(nil)))
+		must(t, core.Uplink.Frame(now, 0, (&wire.State{Format: wire.OldestFormat, View: 1, Commit: 1, Serving: true, Primary: true, Full: full}).Append(nil)))
 		keeper.Tick(now, core)
 		for frames := core.Uplink.AppendOutbound(now, nil, 0); len(frames) > 0; {
 			frame, rest, err := wire.Split(frames, wire.MaxFrame)

@@ -119,10 +119,6 @@ func (s *sightings) show(work *renewal.Work, report *renewal.Report, now time.Ti
 		work.Ages = append(work.Ages, renewal.Age{First: now.Sub(seen.First), Last: now.Sub(seen.Last), Mark: key.Mark})
 		seen.shown = showing{report.Run, report.Number, now}
 		s.Held[key] = seen
-		if report.Number == 0 { // a signer of version 0.5.0 keeps no record of copies
-			delete(s.Held, key)
-			s.lose(seen.Rotation)
-		}
 	}
 	s.unshown = false
 }

@@ -34,24 +34,16 @@ func TestASightingIsHeldUntilASignerHasRecordedIt(t *testing.T) {
 }
 
 func TestAnEdgeRemembersThatItHasLostASighting(t *testing.T) {
-	for name, lose := range map[string]func(*sightings){
-		"for lack of room": func(s *sightings) {
-			for i := range maxSeenInRotation {
-				s.note(sightingKey{Signature: fmt.Sprint(i)}, sighting{Rotation: "old"})
-			}
-		},
-		"to an old signer": func(s *sightings) { s.show(new(renewal.Work), new(renewal.Report), time.Now()) },
-	} {
-		dir, d, restarted := t.TempDir(), NewDesk(nil, nil, nil), NewDesk(nil, nil, nil)
-		d.seen.note(sightingKey{}, sighting{Rotation: "old"})
-		lose(&d.seen)
-		if _, err := d.save(dir); err != nil {
-			t.Fatal(err)
-		}
-		restarted.Load(dir, nil)
-		if !restarted.Uses(renewal.UsesQuery{Authority: "old"}, nil).Lost || restarted.Uses(renewal.UsesQuery{Authority: "later"}, nil).Lost {
-			t.Errorf("a loss %s is not reported for its rotation alone", name)
-		}
+	dir, d, restarted := t.TempDir(), NewDesk(nil, nil, nil), NewDesk(nil, nil, nil)
+	for i := range maxSeenInRotation + 1 {
+		d.seen.note(sightingKey{Signature: fmt.Sprint(i)}, sighting{Rotation: "old"})
+	}
+	if _, err := d.save(dir); err != nil {
+		t.Fatal(err)
+	}
+	restarted.Load(dir, nil)
+	if !restarted.Uses(renewal.UsesQuery{Authority: "old"}, nil).Lost || restarted.Uses(renewal.UsesQuery{Authority: "later"}, nil).Lost {
+		t.Error("a loss for lack of room is not reported for its rotation alone")
 	}
 }
 

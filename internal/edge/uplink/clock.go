@@ -24,7 +24,6 @@ type clock struct {
 
 	lead        int64  // of the clock over the date, in milliseconds
 	skipped     uint64 // see wire.State.Skipped
-	hasJumps    bool   // skipped is known, which format 4 does not tell
 	confirmed   bool   // by a primary, and not only by a backup
 	confirmedAt time.Duration
 }
@@ -38,14 +37,10 @@ func (c *clock) read(now time.Duration, reading time.Time) {
 	c.origin = origin
 }
 
-// take reads a replica's State. A backup's serves only until a primary's comes, or if it is the first of format 5.
+// take reads a replica's State. A backup's serves only until a primary's comes.
 // A primary that has missed a jump learns of it from this edge.
 func (c *clock) take(now time.Duration, m *wire.State, fromPrimary bool) {
-	upgrades := m.Format >= wire.Format5 && !c.hasJumps
-	switch {
-	case m.Clock == 0, c.hasJumps && m.Format < wire.Format5:
-		return
-	case !upgrades && (!fromPrimary && !c.origin.IsZero() || c.confirmed && m.Skipped < c.skipped):
+	if m.Clock == 0 || !fromPrimary && !c.origin.IsZero() || c.confirmed && m.Skipped < c.skipped {
 		return
 	}
 	now += c.missed
@@ -53,7 +48,7 @@ func (c *clock) take(now time.Duration, m *wire.State, fromPrimary bool) {
 		c.origin, c.confirmedAt = time.Time{}, now
 	}
 	c.read(now, time.UnixMilli(int64(m.Clock)))
-	c.lead, c.skipped, c.confirmed, c.hasJumps = m.Lead, m.Skipped, c.confirmed || fromPrimary, m.Format >= wire.Format5
+	c.lead, c.skipped, c.confirmed = m.Lead, m.Skipped, c.confirmed || fromPrimary
 }
 
 func (c *clock) isVouchedFor() bool { return c.confirmed && c.readAt-c.confirmedAt >= vouchAfter }
@@ -92,11 +87,8 @@ func (u *Uplink) Clock(now time.Duration) uint64 {
 }
 
 // ExpiryClock returns the time by which expiries are judged, in milliseconds, less its way here.
-// That is Clock without its jumps. It is 0 until a serving replica has been heard in format 5.
+// That is Clock without its jumps. It is 0 until a serving replica has been heard.
 func (u *Uplink) ExpiryClock(now time.Duration) uint64 {
-	if !u.cluster.clock.hasJumps {
-		return 0
-	}
 	clock := u.Clock(now)
 	return clock - min(clock, u.cluster.clock.skipped)
 }

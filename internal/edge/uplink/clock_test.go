@@ -30,18 +30,3 @@ func TestCountOfTheClockOutlastsALinkThatStaysSlow(t *testing.T) {
 		t.Errorf("the count has lost %v", lost)
 	}
 }
-
-// The clock jumped in format 4, which did not say so, and a backup is the first to tell of the switch.
-func TestTheExpiryClockNeverComesFromAReadingOfFormat4(t *testing.T) {
-	const start, jump = 1_800_000_000_000, 864_000_000
-	var u Uplink
-	u.cluster.clock.take(0, &wire.State{Format: wire.Format4, Clock: start + jump}, true)
-	if got := u.ExpiryClock(0); got != 0 {
-		t.Errorf("in format 4 it is %d", got)
-	}
-	u.cluster.clock.take(0, &wire.State{Format: wire.Format5, Clock: start + jump, Skipped: jump}, false)
-	u.cluster.clock.take(0, &wire.State{Format: wire.Format4, Clock: start + jump}, true)
-	if got := u.ExpiryClock(0); got != start {
-		t.Errorf("after the switch it is %d", got)
-	}
-}

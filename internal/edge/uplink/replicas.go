@@ -58,14 +58,15 @@ type cluster struct {
 func (u *Uplink) state(now time.Duration, from int, m *wire.State) {
 	cl := &u.cluster
 	r := &cl.replicas[from]
+	if m.Format == wire.OldestFormat-1 { // a replica of 0.6.0 serves such a log, and this edge waits for its switch
+		m.Serving, m.Primary, m.Clock = false, false, 0
+	}
 	if !r.up || m.Leaderless || !m.Serving {
 		r.leaderless = now
 	}
 	r.State, r.heard, r.up = *m, now, true
 	cl.informed = max(cl.informed, m.Commit)
-	if m.Clock != 0 || cl.clock.origin.IsZero() { // a newer format needs the clock as that format tells it
-		cl.format = max(cl.format, m.Format)
-	}
+	cl.format = max(cl.format, m.Format)
 	if m.Serving && m.Commit >= cl.commit {
 		cl.commit, cl.lease = m.Commit, m.Lease
 	}

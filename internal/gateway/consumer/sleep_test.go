@@ -511,19 +511,3 @@ func TestForgedAnswersToChecksDelayNoCommand(t *testing.T) {
 	}
 	knownbug.Expect(t, shown)
 }
-
-// One that is not woken listens as those of 0.4.0 do. See journal/bugs/listener-waits-at-two-frozen-edges.md.
-func TestAListenerThatIsNotWokenSoonHearsACommandThoughBothItsEdgesFreeze(t *testing.T) {
-	f := newField(t, 0, 3, 1)
-	f.pass(time.Minute)
-	if took := f.command(); took > time.Second {
-		t.Fatalf("with sound edges, a command took %v", took)
-	}
-	f.pass(time.Minute)
-	f.frozen[f.streams[0].edge], f.frozen[f.streams[Lookout].edge] = true, true
-	var shown error
-	if f.command() > 5*time.Second {
-		shown = errors.New("the command has not come after 5 s, though the third edge is sound")
-	}
-	knownbug.Expect(t, shown)
-}

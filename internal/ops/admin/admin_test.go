@@ -16,6 +16,7 @@ import (
 	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -132,7 +133,7 @@ func serve(t *testing.T) *fixture {
 func (f *fixture) enter(view uint64, members ...int) {
 	for _, i := range members {
 		f.replicas[i].edit(func(s *scripted) {
-			s.status = Status{Index: i, Status: Normal, View: view, IsPrimary: int(view%5) == i, Commit: 100 * view}
+			s.status = Status{Index: i, Status: Normal, View: view, IsPrimary: int(view%5) == i, Commit: 100 * view, LatestFormat: int(wire.LatestFormat)}
 		})
 	}
 }

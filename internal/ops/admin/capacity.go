@@ -27,7 +27,7 @@ type Table struct {
 	NearlyFull bool   `json:"nearly_full"`
 }
 
-// Table describes one table. The result is zero for a replica of 0.4.0, which has no Capacity.
+// Table describes one table. The result is zero for a replica that has not reported its Capacity.
 func (c *Capacity) Table(t capacity.Table) Table {
 	if c == nil || int(t) >= len(c.Tables) {
 		return Table{}

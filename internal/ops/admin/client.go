@@ -168,7 +168,8 @@ func (c *Client) awaitPrimary(ctx context.Context, fromView uint64) (Status, err
 	for {
 		overview := c.survey(ctx, found)
 		if found(overview) {
-			return overview.Replicas[*overview.Primary].Status, nil
+			primary := overview.Replicas[*overview.Primary].Status
+			return primary, primary.CheckVersion()
 		}
 		if err := overview.failure(ErrForbidden); err != nil {
 			return Status{}, err

@@ -31,8 +31,7 @@ func (c *Client) Consumers(ctx context.Context) ([]Consumer, error) {
 // ConsumersOf asks the primary for those of a name and an owner, either of which may
 // be empty. A long list comes in pages, each as of its own moment.
 func (c *Client) ConsumersOf(ctx context.Context, name, owner string) (all []Consumer, err error) {
-	// A replica of version 0.2.0 refuses a long list unless "paged" is given.
-	values := url.Values{"paged": {""}, "name": {name}, "owner": {owner}}
+	values := url.Values{"name": {name}, "owner": {owner}}
 	for {
 		page, err := askPrimary[[]Consumer](ctx, c, pathConsumers+"?"+values.Encode(), nil)
 		if err != nil {

@@ -108,19 +108,7 @@ func (s *server) directory(ctx context.Context, _ call[struct{}]) (Directory, er
 
 // Directory asks the primary.
 func (c *Client) Directory(ctx context.Context) (Directory, error) {
-	if _, err := c.primaryWithDirectory(ctx); err != nil {
-		return Directory{}, err
-	}
 	return askPrimary[Directory](ctx, c, pathDirectory, nil)
-}
-
-// primaryWithDirectory is Primary, and refuses one whose version has no directory.
-func (c *Client) primaryWithDirectory(ctx context.Context) (Status, error) {
-	primary, err := c.Primary(ctx)
-	if err == nil && primary.LatestFormat < int(wire.OldestFormat) {
-		err = fmt.Errorf("%w: the cluster runs a version before 0.6.0; use that version's program, or stop every node and upgrade them all", ErrInvalid)
-	}
-	return primary, err
 }
 
 // PeekDirectory returns the copy of whichever replica of the cluster answers first, which may be a
@@ -180,7 +168,7 @@ func (gs Groups) Configure(ctx context.Context, limits Configure) error {
 	if err := change.Validate(); err != nil {
 		return err
 	}
-	primary, err := gs[0].primaryWithDirectory(ctx)
+	primary, err := gs[0].Primary(ctx)
 	if err != nil && len(gs) > 1 {
 		return fmt.Errorf("nothing was changed, because group 0 decides the limits: %w", err)
 	} else if err != nil {

@@ -57,7 +57,7 @@ type Status struct {
 	OldEdgeLinks int   `json:"old_edge_links,omitempty"`
 	// AwaitsGroups says that no edge has found the other groups ready for the newer one.
 	AwaitsGroups bool `json:"format_awaits_groups,omitempty"`
-	// LatestFormat is the newest that the replica's build knows; 0 from version 0.2.0.
+	// LatestFormat is the newest that the replica's build knows.
 	LatestFormat int `json:"latest_format"`
 
 	Commit     uint64 `json:"commit"` // highest applied commit number
@@ -89,7 +89,7 @@ type Status struct {
 	Consumers    int    `json:"consumers"`
 	Revocations  int    `json:"revocations"`
 	Limits       Limits `json:"limits"`
-	// Capacity is absent from a replica of 0.4.0.
+	// Capacity is absent while a replica opens its folder.
 	Capacity *Capacity `json:"capacity,omitempty"`
 	// ForgetfulMQTT is absent while there is no such client.
 	ForgetfulMQTT *ForgetfulMQTT `json:"forgetful_mqtt,omitempty"`

@@ -106,9 +106,6 @@ func give(ctx context.Context, a *pki.Authority, n admin.Node) error {
 	}
 	return renew(a, cert, func(renewed config.Renewal) error {
 		_, err := admin.Post[struct{}](ctx, n, nodeTimeout, admin.PathCertificate, renewed)
-		if errors.Is(err, admin.ErrNotFound) {
-			return errors.New("it runs a version before 0.5.0; upgrade it first")
-		}
 		return err
 	})
 }

@@ -19,8 +19,7 @@ import (
 const bindPatience = 3 * time.Second
 
 var (
-	errTaken      = errors.New("another device, with another factory key, has enrolled under this name")
-	errNoBindings = errors.New("the cluster keeps bindings only from format 6 on")
+	errTaken = errors.New("another device, with another factory key, has enrolled under this name")
 	// errLater is no refusal: the device asks again.
 	errLater = errors.New("the cluster has not stored this enrolment")
 )
@@ -48,7 +47,7 @@ func (s *signer) bind(decisions []decision, register config.Register) error {
 		for i, d := range asking {
 			if err == nil && taken[i] {
 				d.refusal = errTaken
-			} else if err != nil && !errors.Is(err, errNoBindings) {
+			} else if err != nil {
 				d.refusal = errors.Join(errLater, err)
 			}
 		}
@@ -123,12 +122,7 @@ func (l *bindingLog) commitPart(bindings []config.Binding) (taken []bool, _ erro
 	for i, turn := 0, l.turn.Load(); i < len(addresses) && ctx.Err() == nil; i, turn = i+1, turn+1 {
 		l.turn.Store(turn)
 		bound, err := postOrder(ctx, cluster, addresses[turn%uint32(len(addresses))], order)
-		switch {
-		case errors.Is(err, admin.ErrNotFound): // an edge of version 0.5.0, whose cluster is in format 5 unless another edge says otherwise
-			err = errNoBindings
-		case err == nil && bound.Taken == nil:
-			return nil, errNoBindings
-		case err == nil && len(bound.Taken) == len(bindings):
+		if err == nil && len(bound.Taken) == len(bindings) {
 			return bound.Taken, nil
 		}
 		failures = errors.Join(failures, err)

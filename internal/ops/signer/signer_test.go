@@ -24,7 +24,7 @@ func signerOfNewFolder(t testing.TB) *signer {
 	var spec config.Spec
 	must(0, spec.Place([]string{"localhost", "localhost", "localhost"}, []string{"localhost"}, 1, config.DefaultBasePort))
 	s := newSigner(must(config.Create(t.TempDir(), spec, func(config.Cluster) error { return nil })), slog.New(slog.DiscardHandler))
-	s.logBindings = func([]config.Binding) ([]bool, error) { return nil, errNoBindings }
+	s.logBindings = func(asked []config.Binding) ([]bool, error) { return make([]bool, len(asked)), nil }
 	return s
 }
 

@@ -39,7 +39,7 @@ func level(ctx context.Context, leader *Node, replicas []*Node, enough int) {
 	}
 }
 
-// carry reports whether a replica has gained by an excerpt. The other may have trimmed that part, and nodes of 0.5.0 know of none.
+// carry reports whether a replica has gained by an excerpt. The other may have trimmed that part.
 func carry(ctx context.Context, from, to *Node) (gained bool) {
 	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()

@@ -333,8 +333,8 @@ func (m *mirror) storeAnswers(ctx context.Context) bool {
 }
 
 func (m *mirror) graft(ctx context.Context, order graftOrder) error {
-	if order.Attempt == "" && m.last.underWay() { // the promote of 0.5.0 does not wait for that
-		return errReading
+	if order.Attempt == "" {
+		return errors.New("this promote is of " + wire.TooOld + "; upgrade it, and run it again")
 	}
 	return m.obey(ctx, func(soon context.Context) error {
 		if s := m.standing.Load(); s.Ready && s.Head.Op < order.After.Op {

@@ -11,7 +11,6 @@ import (
 	"strings"
 
 	"corvale.example/harrowgate/internal/backup"
-	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/salvage"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -37,6 +36,9 @@ type decision struct {
 // the others or after a crash. It needs most of each group's replicas, and the data of one.
 func (c *Cluster) Promote(ctx context.Context, parent config.Cluster, replace bool) (groups []salvage.Restored, err error) {
 	c.Survey(ctx)
+	if err := c.checkReleases(ctx); err != nil {
+		return nil, err
+	}
 	if c.afresh = c.noneStarted(); c.afresh && c.mark.Decided != nil {
 		c.mark.Decided = nil
 		if err := c.mark.save(c.folder.Dir); err != nil {
@@ -66,6 +68,21 @@ func (c *Cluster) Promote(ctx context.Context, parent config.Cluster, replace bo
 		groups = append(groups, g.restored())
 	}
 	return groups, nil
+}
+
+// checkReleases refuses a standby with a replica that is too old to be promoted safely. Such a one has no pathRead,
+// while a later one objects at once to the wrong kind of order.
+func (c *Cluster) checkReleases(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, holdTimeout)
+	defer cancel()
+	for group := range c.folder.GroupCount() {
+		for _, n := range those(c.replicasOf(group), waiting) {
+			if errors.Is(n.ask(ctx, pathRead, inquiry{}, new(excerpt)), errWaiting) {
+				return fmt.Errorf("nothing was promoted: %s runs %s; upgrade the standby's nodes, and run this again", n.Name, wire.TooOld)
+			}
+		}
+	}
+	return nil
 }
 
 // noneStarted reports whether the last answers prove that no node has started. An earlier promotion then
@@ -140,10 +157,6 @@ func (c *Cluster) decide(ctx context.Context, parent config.Cluster, replace boo
 			return fmt.Errorf("nothing was promoted: %w", err)
 		}
 	}
-	if n := c.cutShort(); n != nil && c.storeAnswers(ctx) {
-		return fmt.Errorf("nothing was promoted: the store answers, but the release on %s gives up reading the rest of the backup after %v; "+
-			`upgrade the standby's nodes, or wait until "harrowgate standby status" shows that they have caught up, and run this again`, n.Name, lastLook)
-	}
 	promotion, err := c.begin(ctx, parent, facts, replace)
 	if err != nil {
 		return err
@@ -170,35 +183,12 @@ func (c *Cluster) decide(ctx context.Context, parent config.Cluster, replace boo
 	return c.mark.save(c.folder.Dir)
 }
 
-// checkVersion fails if a replica has stopped at entries of the backup that only a later release can read. One of 0.5.0 says that only in words.
+// checkVersion fails if a replica has stopped at entries of the backup that only a later release can read.
 func (n *Node) checkVersion() error {
 	if strings.Contains(n.Trouble, "so upgrade it") {
 		return fmt.Errorf("the backup has later writes, which the release on %s cannot read; upgrade the standby's nodes, and run this again", n.Name)
 	}
 	return nil
-}
-
-// cutShort returns a replica that was Interrupted, in a group of which none has read all of the backup.
-func (c *Cluster) cutShort() *Node {
-	for group := range c.folder.GroupCount() {
-		replicas := those(c.replicasOf(group), waiting)
-		interrupted := those(replicas, func(n *Node) bool { return n.Interrupted })
-		if len(interrupted) > 0 && !slices.ContainsFunc(replicas, func(n *Node) bool { return n.Ready && n.Trouble == "" && n.Grafted == nil }) {
-			return interrupted[0]
-		}
-	}
-	return nil
-}
-
-// storeAnswers reports whether this machine can read the backup's catalog.
-func (c *Cluster) storeAnswers(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, holdTimeout)
-	defer cancel()
-	store, err := bucket.Open(c.From())
-	if err == nil {
-		_, err = (&backup.Archive{Store: store}).Catalog(ctx)
-	}
-	return err == nil
 }
 
 // begin notes that a promotion has begun, and then brings the folder up to date with the old cluster's.

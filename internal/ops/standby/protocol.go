@@ -134,6 +134,8 @@ func (r remote) ask(ctx context.Context, path string, order, result any) error {
 		return errors.Join(errors.New(refusal.Error), err)
 	case http.StatusNotFound, http.StatusForbidden: // an ordinary node has no such path, and may know this credential to be revoked
 		return errStarted
+	case http.StatusServiceUnavailable: // it has no such path
+		return errWaiting
 	}
 	return fmt.Errorf("it answered %s", response.Status)
 }

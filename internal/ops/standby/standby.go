@@ -91,8 +91,6 @@ type Standing struct {
 
 	// Reading says that it has yet to hold still, since the store is giving it the rest of the backup.
 	Reading bool `json:"-"`
-	// Interrupted is set only by 0.5.0, which stops reading after lastLook, whether the store is slow or silent.
-	Interrupted bool `json:"-"`
 
 	Head  vsr.Header          `json:"-"`
 	Told  config.RegisterMark `json:"-"`

@@ -50,9 +50,9 @@ type Outcome struct {
 type Work struct {
 	Jobs []Job    `json:"jobs"`
 	Seen [][]byte `json:"seen"` // certificates that clients have connected with, in DER
-	// Ages has one entry for each of Seen. An edge of version 0.5.0 sends none.
+	// Ages has one entry for each of Seen.
 	Ages []Age `json:"ages,omitempty"`
-	// Trusted has the edge's authorities. An edge of version 0.5.0 sends none.
+	// Trusted has the edge's authorities.
 	Trusted []pki.Anchor `json:"trusted,omitempty"`
 }
 
@@ -70,7 +70,7 @@ type Report struct {
 	// Census is nil if the sender is not the signer, and so takes no work.
 	Census *Census `json:"census"`
 	// Number counts the reports of one Run, from 1. The signer has recorded what was Seen in the answers
-	// to all through Recorded. If that fails it begins another run. A signer of version 0.5.0 sends none of these.
+	// to all through Recorded. If that fails it begins another run.
 	Run      string `json:"run,omitempty"`
 	Number   uint64 `json:"number,omitempty"`
 	Recorded uint64 `json:"recorded,omitempty"`

@@ -24,6 +24,9 @@ const (
 	LatestFormat = Format7
 )
 
+// TooOld names, in messages, the releases that do not know OldestFormat.
+const TooOld = "a version before 0.6.0"
+
 // The TLS application protocols. By each, a peer shows that it understands a
 // format and the frames that came with it.
 const (

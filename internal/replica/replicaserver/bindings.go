@@ -7,7 +7,6 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/proto/pki"
-	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
 
@@ -36,8 +35,8 @@ func (b backend) bind(ctx context.Context, order *pki.Order) ([]bool, error) {
 		return taken, err
 	}
 	check := func() error {
-		if b.node.Format() < wire.Format6 || b.config.Group().Index != 0 {
-			return errors.New("only group 0 keeps bindings, from cluster format 6 on")
+		if b.config.Group().Index != 0 {
+			return errors.New("only group 0 keeps bindings")
 		}
 		return b.check(admin.Change{})
 	}

@@ -53,7 +53,7 @@ func secure(ctx context.Context, raw net.Conn, side func(net.Conn, *tls.Config) 
 		c.peer, err = pki.PeerIdentity(c.tls.ConnectionState())
 	}
 	if err == nil && c.speaks < wire.OldestFormat {
-		err = fmt.Errorf("%s runs a version before 0.6.0, which this version does not work beside: stop every node, and upgrade them all", c.peer.Name)
+		err = fmt.Errorf("%s runs %s, which this version does not work beside: stop every node, and upgrade them all", c.peer.Name, wire.TooOld)
 	}
 	if err == nil {
 		err = c.socket.Gather()

@@ -134,7 +134,7 @@ func (s *server) readLink(c *conn, out *sendQueue, edge *replica.Edge, relieved 
 		case wire.TypeBatch, wire.TypeCopy:
 			c.socket.ReadAhead()
 		case wire.TypeTail:
-			out.shrinks.Store(c.speaks >= wire.Format6)
+			out.shrinks.Store(true)
 		}
 		err = request.Parse(frame)
 		if err == nil {

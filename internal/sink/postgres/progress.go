@@ -100,16 +100,14 @@ func (p *progress) take(ctx context.Context, conn *pgx.Conn) error {
 
 // endPredecessor ends the session that has the row, unless that is a newer copy's. A session whose sink is frozen or cut off
 // in the middle of a COPY would keep its locks for hours. Each session is known by the advisory lock on its run.
-// A session of 0.5.0 has no such lock, and a small run, so it is known by its COPY. If that was another share's, it connects again.
 func (p *progress) endPredecessor(ctx context.Context, conn *pgx.Conn) error {
 	target, err := p.target.find(ctx, conn)
 	if err == nil {
 		_, err = conn.Exec(ctx, `
 			WITH runs AS (SELECT pid, (classid::bigint << 32) + objid::bigint AS held FROM pg_locks WHERE locktype = 'advisory' AND objsubid = 1)
-			SELECT pg_terminate_backend(pid) FROM pg_stat_activity LEFT JOIN runs USING (pid), `+Table{target.Schema, progressTable}.String()+`
-			WHERE name = $1 AND share = $2 AND (run <= $3 OR $3 = 0) AND datname = current_database() AND pid <> pg_backend_pid()
-				AND CASE WHEN run > 1::bigint << 60 THEN held = run ELSE held IS NULL AND query = $4 AND state <> 'idle' END`,
-			p.name, p.share.Index, p.run, target.copySQL())
+			SELECT pg_terminate_backend(pid) FROM pg_stat_activity JOIN runs USING (pid), `+Table{target.Schema, progressTable}.String()+`
+			WHERE name = $1 AND share = $2 AND (run <= $3 OR $3 = 0) AND datname = current_database() AND pid <> pg_backend_pid() AND held = run`,
+			p.name, p.share.Index, p.run)
 	}
 	// There is no predecessor without the tables. One of another user ends by itself, or by its idle timeout.
 	if errors.Is(err, pgx.ErrNoRows) || hasCode(err, undefinedTable, insufficientPrivilege) {

@@ -1,0 +1,69 @@
+package test
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/local/localtest"
+	"corvale.example/harrowgate/internal/lab/releases"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+func TestAnOperatorIsToldThatTheClusterIsTooOld(t *testing.T) {
+	c := buildRelease(t, releases.Format5).startAs(t, smallCluster)
+	c.commandFails(argv("limits --sessions 77 --timeout 50s"), wire.TooOld)
+	c.commandFails(listOf("backup", "--to", t.TempDir(), "--timeout", "3s"), wire.TooOld)
+}
+
+func TestNodesThatAreTooOldAreRefusedByName(t *testing.T) {
+	release := buildRelease(t, releases.Format5)
+	c := release.startAs(t, smallCluster)
+	for _, n := range []*local.Node{c.Replicas[0].Node, c.Edges[0]} {
+		c.must(n.Kill())
+		n.Command[0] = localtest.Binary(t)
+		c.must(n.Start())
+		c.awaitText(n.Log, wire.TooOld)
+	}
+}
+
+func TestASignerThatIsTooOldIsToldSo(t *testing.T) {
+	release := buildRelease(t, releases.Format5)
+	c := release.startAs(t, smallCluster)
+	c.upgradeWithAStop()
+	said, err := os.Create(filepath.Join(t.TempDir(), "signer.log"))
+	c.must(err)
+	signer := exec.CommandContext(t.Context(), release.binary, "signer", "--dir", c.Dir)
+	signer.Stdout, signer.Stderr = said, said
+	c.must(signer.Start(), said.Close())
+	t.Cleanup(func() { _ = signer.Wait() })
+	c.awaitText(said.Name(), wire.TooOld)
+}
+
+func (c *cluster) awaitText(file, want string) {
+	c.t.Helper()
+	c.eventually(file+" says "+want, func() error {
+		text, err := os.ReadFile(file)
+		return errors.Join(err, mentions(string(text), listOf(want)))
+	})
+}
+
+func TestAStandbyOrPromoteThatIsTooOldIsRefusedAndLosesNothing(t *testing.T) {
+	release, promote := buildRelease(t, releases.Format5), argv("promote --rehearsal")
+	east, to, out := release.startAs(t, smallCluster), t.TempDir(), filepath.Join(t.TempDir(), "west")
+	stored, copied := east.store("east", 3), instant()
+	release.run(east, "backup", "--to", to, "--timeout", "50s")
+	release.run(east.elsewhere(), "standby", "--from", to, "--out", out)
+	west := release.launchStandby(t, out)
+	west.awaitStandby(copied)
+	west.commandFails(promote, "nothing was promoted", wire.TooOld)
+
+	west.restartAsToday()
+	west.awaitStandby(copied)
+	expectRefusal(t, append(listOf(release.binary), append(promote, "--dir", out)...), wire.TooOld)
+	west.command(promote)
+	west.expectSorted("t", stored)
+}
