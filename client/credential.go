@@ -37,7 +37,7 @@ type knownTime struct {
 // LoadCredential reads a credential from a PEM file, which each renewal replaces. If a client learns that its
 // cluster has been replaced by another, it notes that in a small file in the same folder.
 func LoadCredential(path string) (*Credential, error) {
-	c, err := wrapCredential(pki.Load(path))
+	c, err := wrapCredential(credentialFile(path).load())
 	if err == nil {
 		c.folder, _ = filepath.Abs(filepath.Dir(path)) // without it, only the state folders are used
 		path = filepath.Join(c.folder, filepath.Base(path))

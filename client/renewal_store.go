@@ -1,10 +1,14 @@
 package client
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"syscall"
 
 	"corvale.example/harrowgate/internal/gateway/outbox"
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -34,7 +38,7 @@ func (f credentialFile) isRegular() bool {
 
 // read refuses a file that an operator has filled with another credential, which a renewal must not overwrite.
 func (f credentialFile) read(present *pki.Credential) (*pki.Credential, error) {
-	found, err := pki.Load(string(f))
+	found, err := f.load()
 	if err == nil && !found.SameGrant(present.Identity) {
 		err = fmt.Errorf("%s now holds another credential; restart the program to use that", f)
 	}
@@ -66,11 +70,48 @@ func (f credentialFile) save(present, next *pki.Credential) error {
 		if err := errors.Join(err, draft.Close(), replaced); err != nil {
 			return err
 		}
-		if err := os.Rename(draft.Name(), target); err != nil {
+		switch err := os.Rename(draft.Name(), target); {
+		case errors.Is(err, syscall.EBUSY):
+			return overwrite(target, draft.Name(), next.PEM())
+		case err != nil:
 			return err
 		}
 		return outbox.SyncDir(target)
 	})
+}
+
+// spareSuffix names the copy of a renewal that stands beside a file while that is being overwritten.
+const spareSuffix = ".renewal"
+
+// overwrite renews a file that is a mount point, as in a container, and so cannot be replaced. A power cut
+// could tear it, so the synced draft stays beside it until it is whole. Blank lines cover the rest of a longer one.
+func overwrite(target, draft string, pem []byte) error {
+	file, err := os.OpenFile(target, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	info, err := file.Stat()
+	if err == nil {
+		err = cmp.Or(os.Rename(draft, target+spareSuffix), outbox.SyncDir(target))
+	}
+	if err == nil {
+		_, err = file.Write(slices.Concat(pem, bytes.Repeat([]byte("\n"), max(0, int(info.Size())-len(pem)))))
+	}
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return os.Remove(target + spareSuffix)
+}
+
+// load reads the file, or the spare copy if an overwrite has torn it.
+func (f credentialFile) load() (*pki.Credential, error) {
+	found, err := pki.Load(string(f))
+	if target, linkErr := filepath.EvalSymlinks(string(f)); err != nil && linkErr == nil {
+		if spare, err := pki.Load(target + spareSuffix); err == nil {
+			return spare, nil
+		}
+	}
+	return found, err
 }
 
 // beside gives use the file's real path and a new file next to that, which use closes. It removes what is left of that one.

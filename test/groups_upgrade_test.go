@@ -37,11 +37,11 @@ func TestAnOldReplicaHoldsTheFormatOfEveryGroup(t *testing.T) {
 			return nil
 		}
 	}
-	c.throughout(7*time.Second, inFormat(wire.Format5))
+	c.throughout(7*time.Second, inFormat(wire.Format6))
 	c.must(old.Stop())
-	c.throughout(7*time.Second, inFormat(wire.Format5))
-	c.awaitStatus("group 0: 5; format 6 begins once an edge finds the other groups ready",
-		"group 1: 5; format 6 begins once this version runs on replica-1-2", "You can roll back")
+	c.throughout(7*time.Second, inFormat(wire.Format6))
+	c.awaitStatus("group 0: 6; format 7 begins once an edge finds the other groups ready",
+		"group 1: 6; format 7 begins once this version runs on replica-1-2", "You can roll back")
 
 	restart(old.Node)
 	c.eventually("every group has switched", inFormat(wire.LatestFormat))

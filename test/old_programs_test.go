@@ -15,6 +15,8 @@ import (
 
 func TestAnOperatorIsToldThatTheClusterIsTooOld(t *testing.T) {
 	c := buildRelease(t, releases.Format5).startAs(t, smallCluster)
+	c.commandFails(argv("status"), wire.TooOld)
+	c.commandFails(argv("status --wait --timeout 1h"), wire.TooOld)
 	c.commandFails(argv("limits --sessions 77 --timeout 50s"), wire.TooOld)
 	c.commandFails(listOf("backup", "--to", t.TempDir(), "--timeout", "3s"), wire.TooOld)
 }

@@ -24,13 +24,13 @@ func (c *cluster) allNodes() (nodes []*local.Node) {
 	return slices.Concat(nodes, c.Edges)
 }
 
-// restartEachAs kills each node in turn, and starts another program on its folder.
-func (c *cluster) restartEachAs(binary string) {
+// restartEachAs kills each node in turn, and starts a release on its folder.
+func (c *cluster) restartEachAs(r release) {
 	for _, n := range c.allNodes() {
 		c.must(n.Kill())
-		n.Command[0] = binary
+		n.Command[0] = r.binary
 		c.must(n.Start())
-		c.command(argv("status --wait --timeout 50s"))
+		r.run(c, argv("status --wait --timeout 50s")...)
 	}
 }
 
@@ -58,9 +58,12 @@ func TestFoldersFromAReleasesResizeAndSplitStillWork(t *testing.T) {
 		release.run(c, argv(line)...)
 		made, err := c.Successors()
 		c.must(err, local.Each(made, (*local.Replica).Start))
-		c.finishResize()
+		release.run(c, argv("status --wait --timeout 50s")...)
+		_, err = c.FollowResizes(c.ctx())
+		c.must(err)
 	}
-	c.upgradeWithAStop()
+	c.restartAsToday()
+	c.command(argv("status --wait --timeout 50s"))
 
 	for _, r := range []*local.Replica{c.Group(0)[1], c.Group(1)[1]} {
 		c.must(r.Kill())
@@ -82,7 +85,7 @@ func TestAnOldOutboxWithFarDeadlinesDrainsAfterTheUpgrade(t *testing.T) {
 	t.Run("with a stop", func(t *testing.T) { drainFarDeadlinesAfter(t, (*cluster).upgradeWithAStop) })
 	t.Run("through the next release", func(t *testing.T) {
 		drainFarDeadlinesAfter(t, func(c *cluster) {
-			c.restartEachAs(buildRelease(t, releases.Format5).binary)
+			c.restartEachAs(buildRelease(t, releases.Format5))
 			c.awaitFormat(wire.Format5)
 			c.upgradeWithAStop()
 		})

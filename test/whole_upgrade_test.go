@@ -187,7 +187,7 @@ func TestAWholeInstallationIsUpgradedAndRolledBackThroughKills(t *testing.T) {
 
 			copyAs(today)
 			in.killAndStartAs(today, others...)
-			in.awaitFormat(wire.Format5)
+			in.awaitFormat(wire.Format6)
 
 			back := slices.Clone(others)
 			slices.Reverse(back)

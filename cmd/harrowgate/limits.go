@@ -211,6 +211,9 @@ func describeKept(log admin.Log) string {
 
 func describeLog(log admin.Log) string {
 	text := config.Size(log.Bytes).Rounded() + " of " + config.Size(log.Budget).Rounded()
+	if log.OfFileSystem && !log.Full {
+		text += ", of which the file system has room for " + config.Size(log.Capacity).Rounded()
+	}
 	if log.Full {
 		text += ", FULL: " + describeRefused(log)
 	}

@@ -94,7 +94,7 @@ Of several groups it shows a line for each, and needs all of them to be well.`,
 				status, err = op.awaitSound(ctx, awaited, except, end)
 			} else if status = op.survey(ctx); status.Primary == nil {
 				err = status.noPrimary()
-			} else {
+			} else if err = status.checkVersion(); err == nil {
 				status.Warnings = append(status.Warnings, op.calledOff(awaited, status, nil)...)
 			}
 			if overtaken := op.checkNotOvertaken(ctx, status, except); *wait {
@@ -206,7 +206,7 @@ func (op *operator) warnings(o clusterStatus) (warnings []string) {
 			warnings = append(warnings, fmt.Sprintf("the disk_budget of %s is %v, and another's is %v; writes stop at the primary's",
 				o.name(r.Index), config.Size(r.Log.Budget), config.Size(largest)))
 		}
-		warnings = append(warnings, o.wholenessWarnings(r)...)
+		warnings = slices.Concat(warnings, o.wholenessWarnings(r), r.DiskWarnings(o.name(r.Index)))
 	}
 	if o.Primary != nil && (normal <= len(o.Replicas)/2+1 || o.Margin != nil && *o.Margin <= 0) {
 		warnings = append(warnings, "one more replica down would stop the cluster; restart none until the others are back")

@@ -9,6 +9,13 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
+func (s clusterStatus) checkVersion() error {
+	if s.Primary == nil {
+		return nil
+	}
+	return s.Replicas[*s.Primary].CheckVersion()
+}
+
 // describeFormat gives the cluster format, and who keeps the cluster from the latest.
 func (s clusterStatus) describeFormat(r admin.Replica) string {
 	if r.Format >= int(wire.LatestFormat) {

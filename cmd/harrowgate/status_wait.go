@@ -71,7 +71,7 @@ func (op *operator) awaitSound(ctx context.Context, awaited *awaitedPlans, excep
 	var p *probe
 	for ; ; time.Sleep(statusInterval) {
 		status := op.survey(ctx)
-		if err := op.checkPlans(awaited, status, except); err != nil {
+		if err := errors.Join(status.checkVersion(), op.checkPlans(awaited, status, except)); err != nil {
 			return status, err
 		}
 		if status.Resizing != "" || status.Primary == nil {

@@ -109,11 +109,27 @@ groups:
           summary: The primary keeps changing. Look for a slow disk, a lossy link or a starved CPU.
           runbook: Lost quorum
       - alert: HarrowgateDiskFilling
-        expr: harrowgate_log_bytes / harrowgate_log_budget_bytes > 0.75
+        expr: harrowgate_log_bytes / (harrowgate_log_capacity_bytes > 0) > 0.8
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} has used {{ $value | humanizePercentage }} of its disk budget. Writes stop at 90%."
+          summary: "{{ $labels.instance }} has used {{ $value | humanizePercentage }} of the room that its disk budget and its file system leave for writes."
+          runbook: Full disk
+      # Records that have been read are kept for a while, so a log that grows is no sign of trouble unless its reader is behind.
+      - alert: HarrowgateReaderWillFillDisk
+        expr: >-
+          max by (group, consumer, topic, followed_prefix) (
+            harrowgate_log_pinned == 1
+            and on(instance) harrowgate_replica_primary == 1
+            and on(instance) predict_linear(harrowgate_log_room_bytes[30m], 12 * 3600) < 0
+            unless on(instance, consumer) harrowgate_consumer_lag_seconds{consumer!=""} < 300
+          )
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: >-
+            Writes will stop within 12 hours, because
+            {{ if $labels.consumer }}consumer '{{ $labels.consumer }}' has stopped or is too slow{{ else }}nobody reads '{{ $labels.topic }}{{ $labels.followed_prefix }}'{{ end }}.
           runbook: Full disk
       - alert: HarrowgateDiskFull
         expr: harrowgate_log_full == 1

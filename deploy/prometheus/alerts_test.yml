@@ -146,3 +146,40 @@ tests:
     promql_expr_test:
       - {expr: &met 'count(ALERTS{alertname="HarrowgateKafkaClientMetLoss"})', eval_time: 8m, exp_samples: [{labels: '{}', value: 1}]}
       - {expr: *met, eval_time: 25m, exp_samples: []}
+  - name: billing stops while the disk has room for 16 hours, and audit keeps up with a log that grows as fast
+    interval: 1m
+    input_series:
+      - {series: 'harrowgate_replica_primary{instance="r0", group="0"}', values: 1x300}
+      - {series: 'harrowgate_replica_primary{instance="r3", group="1"}', values: 1x300}
+      - {series: 'harrowgate_log_room_bytes{instance="r0", group="0"}', values: 960-1x300}
+      - {series: 'harrowgate_log_room_bytes{instance="r3", group="1"}', values: 960-1x300}
+      - {series: 'harrowgate_log_pinned{instance="r0", group="0", consumer="billing"}', values: 1x300}
+      - {series: 'harrowgate_log_pinned{instance="r3", group="1", consumer="audit"}', values: 1x300}
+      - {series: 'harrowgate_consumer_lag_seconds{instance="r0", group="0", consumer="billing"}', values: 0+60x300}
+      - {series: 'harrowgate_consumer_lag_seconds{instance="r3", group="1", consumer="audit"}', values: 2x300}
+    alert_rule_test:
+      - {alertname: HarrowgateReaderWillFillDisk, eval_time: 3h, exp_alerts: []}
+      - alertname: HarrowgateReaderWillFillDisk
+        eval_time: 4h10m
+        exp_alerts:
+          - exp_labels: {severity: page, group: "0", consumer: billing}
+            exp_annotations: {summary: "Writes will stop within 12 hours, because consumer 'billing' has stopped or is too slow.", runbook: Full disk}
+  - name: nobody reads a topic of a cluster with one group, and another program fills a backup replica's file system
+    interval: 1m
+    input_series:
+      - {series: 'harrowgate_replica_primary{instance="r0"}', values: 1x30}
+      - {series: 'harrowgate_log_room_bytes{instance="r0"}', values: 600-1x30}
+      - {series: 'harrowgate_log_pinned{instance="r0", topic="meters/1"}', values: 1x30}
+      - {series: 'harrowgate_consumer_lag_seconds{instance="r0", consumer=""}', values: 0x30}
+      - {series: 'harrowgate_log_bytes{instance="r1"}', values: 90x30}
+      - {series: 'harrowgate_log_capacity_bytes{instance="r1"}', values: 100x30}
+    alert_rule_test:
+      - alertname: HarrowgateReaderWillFillDisk
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: page, topic: meters/1}
+            exp_annotations: {summary: "Writes will stop within 12 hours, because nobody reads 'meters/1'.", runbook: Full disk}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="HarrowgateDiskFilling", alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{instance="r1"}', value: 1}]

@@ -30,6 +30,7 @@ class Context(ssl.SSLContext):
     """
 
     path: Path
+    source: Path  # What was read: the file at path, or its spare.
     own: Certificate
     authorities: list[bytes]  # In DER.
     succession: Succession
@@ -40,6 +41,19 @@ class Context(ssl.SSLContext):
     @classmethod
     def load(cls, path: Path) -> Self:
         """Make a context that presents a credential and trusts only its authorities."""
+        try:
+            context = cls._read(path)
+        except ValueError:
+            if not spare_of(path).is_file():
+                raise
+            context = cls._read(spare_of(path))  # A power cut has torn the file in a renewal.
+        context.path, context._labelling, context.succession = path.absolute(), threading.Lock(), Succession()
+        context.succession.use_files(path, context.authorities)
+        context.holder = _holder_of(path)
+        return context
+
+    @classmethod
+    def _read(cls, path: Path) -> Self:
         certificates = certificates_in(path.read_bytes())
         if len(certificates) < 2:
             raise ValueError(f"{path} is not a credential: it must hold a certificate, key and authority")
@@ -54,9 +68,7 @@ class Context(ssl.SSLContext):
             context.load_verify_locations(cadata=b"".join(context.authorities))
         except (ssl.SSLError, ValueError) as error:
             raise ValueError(f"{path} has a missing or damaged key or certificate: {error}") from error
-        context.path, context._labelling, context.succession = path.absolute(), threading.Lock(), Succession()
-        context.succession.use_files(path, context.authorities)
-        context.holder = _holder_of(path)
+        context.source = path.resolve()
         return context
 
     def wrap_socket(self, *args: Any, protocols: Sequence[str] = (), **options: Any) -> ssl.SSLSocket:
@@ -88,6 +100,11 @@ class Context(ssl.SSLContext):
             raise RevokedEdgeError(name)
         self.succession.check_edge(name, edge)
         return edge
+
+
+def spare_of(path: Path) -> Path:
+    """Name the copy of a renewal that stands beside a file while that is being overwritten."""
+    return Path(f"{path.resolve()}.renewal")
 
 
 def _holder_of(path: Path) -> bytes:

@@ -6,6 +6,7 @@ The standard library can make neither a key nor a signing request, so this runs 
 import atexit
 import base64
 import contextlib
+import errno
 import hashlib
 import json
 import logging
@@ -23,7 +24,7 @@ from . import names
 from .certificate import Certificate, certificates_in, pin, trusted_by
 from .clock import real_time
 from .dates import attested_date, witnessed_date
-from .expiry import Context
+from .expiry import Context, spare_of
 from .openssl import openssl, pem
 from .succession import ReplacedError, sync_folder
 
@@ -155,7 +156,7 @@ class Renewer:
             key = openssl("genpkey", "-algorithm", "EC", "-pkeyopt", "ec_paramgen_curve:P-256")
             draft.write_bytes(key)
             request = _request(draft, "/O=Harrowgate")
-            proof = _request(path, "/CN=" + hashlib.sha256(request).hexdigest())
+            proof = _request(present.source, "/CN=" + hashlib.sha256(request).hexdigest())
             answer, edge = self._ask(address, request=request, proof=proof)
             leaf, *others = certificates_in(answer["certificates"].encode())
             draft.write_bytes(pem([leaf]) + key + pem(others))
@@ -228,8 +229,24 @@ def _replace(path: Path, draft: Path) -> None:
     with draft.open("rb") as file:
         draft.chmod(old.st_mode)
         os.fsync(file.fileno())
-    draft.replace(path)
+    try:
+        draft.replace(path)
+    except OSError as error:
+        if error.errno != errno.EBUSY:
+            raise
+        _overwrite(path, draft)
     sync_folder(path.parent)
+
+
+def _overwrite(path: Path, draft: Path) -> None:
+    """Renew a mount point, which cannot be replaced. The draft stays beside it until it is whole."""
+    with path.open("r+b") as file:
+        spare = draft.replace(spare_of(path))
+        sync_folder(path.parent)
+        file.write(spare.read_bytes().ljust(path.stat().st_size, b"\n"))
+        file.flush()
+        os.fsync(file.fileno())
+    spare.unlink()
 
 
 @atexit.register

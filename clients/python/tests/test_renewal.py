@@ -27,6 +27,32 @@ class RenewalTest(unittest.TestCase):
         state = json.loads(self.cluster.run("authority", "status", "--json"))
         return [credential["name"] for credential in state["old_credentials"]]
 
+    def test_a_credential_that_is_mounted_as_one_file_is_renewed(self) -> None:
+        if subprocess.run(["unshare", "-rm", "true"], check=False).returncode:
+            self.skipTest("it needs the right to make a mount namespace")
+        outside = self.cluster.credential("gw")
+        inside, before = outside.with_name("inside.pem"), outside.read_bytes()
+        inside.touch()
+        self.cluster.run("authority", "rotate", "--within", "0s")
+        program = (
+            f"import harrowgate; harrowgate.Client({self.cluster.edges}, {str(inside)!r}).publish('b', b'')"
+        )
+        mounted = ["unshare", "-rm", "sh", "-ec", 'mount --bind "$1" "$2"; "$3" -c "$4"', "sh"]
+
+        def has_renewed() -> bool:
+            subprocess.run(
+                [*mounted, outside, inside, sys.executable, program],
+                cwd=Path(__file__).parents[1],
+                check=True,
+            )
+            return not self.on_old_authority()
+
+        wait_until(has_renewed)
+        renewed = outside.read_bytes()
+        Path(f"{outside}.renewal").write_bytes(renewed)
+        outside.write_bytes(renewed[:512] + before[512:])  # As a power cut could leave it.
+        self.enterContext(Client(self.cluster.edges, outside)).publish("b", b"")
+
     def test_clients_follow_a_rotation(self) -> None:
         cluster = self.cluster
         gateway, brief = cluster.credential("gw"), cluster.credential("brief")

@@ -97,7 +97,7 @@ func (d osFS) Free() (int64, error) {
 	if err := unix.Statfs(string(d), &s); err != nil {
 		return 0, &fs.PathError{Op: "statfs", Path: string(d), Err: err}
 	}
-	return int64(s.Bavail) * int64(s.Bsize), nil //nolint:unconvert // Bsize's type differs between systems.
+	return int64(s.Bavail) * blockSize(&s), nil
 }
 
 type osFile struct{ *os.File }

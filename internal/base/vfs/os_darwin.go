@@ -29,3 +29,6 @@ func adviseHugePages([]byte) {}
 
 // SyncFileSystem writes out every file system, and flushes the cache of a folder's drive.
 func SyncFileSystem(dir string) error { return errors.Join(unix.Sync(), OS(dir).SyncDir()) }
+
+// blockSize is the unit of the counts of blocks.
+func blockSize(s *unix.Statfs_t) int64 { return int64(s.Bsize) }

@@ -19,19 +19,27 @@ func openDirect(path string, flags int, perm fs.FileMode) (*os.File, error) {
 
 // Sync leaves out timestamps, which would cost a second write.
 func (f osFile) Sync() error {
-	if err := unix.Fdatasync(int(f.Fd())); err != nil {
+	if err := uninterrupted(func() error { return unix.Fdatasync(int(f.Fd())) }); err != nil {
 		return &fs.PathError{Op: "fdatasync", Path: f.Name(), Err: err}
 	}
 	return nil
 }
 
 func allocate(fd uintptr, _, size int64) error {
+	return uninterrupted(func() error { return unix.Fallocate(int(fd), unix.FALLOC_FL_KEEP_SIZE, 0, size) })
+}
+
+// uninterrupted repeats a system call that a signal has cut short, as package os does.
+func uninterrupted(call func() error) error {
 	for {
-		if err := unix.Fallocate(int(fd), unix.FALLOC_FL_KEEP_SIZE, 0, size); !errors.Is(err, unix.EINTR) {
+		if err := call(); !errors.Is(err, unix.EINTR) {
 			return err
 		}
 	}
 }
+
+// blockSize is the unit of the counts of blocks. Bsize is only the best size of a transfer, and can be far larger.
+func blockSize(s *unix.Statfs_t) int64 { return int64(s.Frsize) } //nolint:unconvert // Its type differs between processors.
 
 // adviseHugePages is only a hint, so a refusal does not matter.
 func adviseHugePages(b []byte) { _ = unix.Madvise(b, unix.MADV_HUGEPAGE) }

@@ -7,6 +7,8 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -47,6 +49,11 @@ func (d *Door) Listen(ctx context.Context, address string) (err error) {
 			d.Close()
 			d.sockets = nil
 			return fmt.Errorf("datagram listener: %w", err)
+		}
+	}
+	if text, err := os.ReadFile("/proc/sys/net/core/rmem_max"); err == nil {
+		if most, err := strconv.Atoi(strings.TrimSpace(string(text))); err == nil && most < socketBuffer {
+			d.hub.Log.Warn("a burst of datagrams may be dropped; raise net.core.rmem_max", "is", most, "wanted", socketBuffer)
 		}
 	}
 	if err := d.sockets[0].steer(ordinary); err != nil {

@@ -157,7 +157,7 @@ func (c *Client) survey(ctx context.Context, enough func(Overview) bool) Overvie
 }
 
 // Primary waits until a majority follows one primary, and returns its status.
-// Replicas that are down or frozen do not delay it.
+// Replicas that are down or frozen do not delay it. ErrTooOld comes with the status.
 func (c *Client) Primary(ctx context.Context) (Status, error) {
 	return c.awaitPrimary(ctx, 0)
 }

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"strconv"
 	"sync"
 	"time"
 
@@ -52,13 +51,12 @@ func lagMetrics(lags []broker.Lag) (metrics []telemetry.Metric) {
 		others = others.Join(lag)
 	}
 	for _, lag := range append(lags[:named:named], others) {
-		quoted := strconv.Quote(lag.Name) // a label must be UTF-8, and a name need not be
 		for _, m := range []telemetry.Metric{
 			telemetry.Gauge("consumer_lag_seconds", "How old a named consumer's position is, or 0 if it has no unread record.", lag.Time.Seconds()),
 			telemetry.Gauge("consumer_lag_bytes", "About how much log follows that position, or 0 if it has no unread record.", lag.Bytes),
 			telemetry.Flag("consumer_truncated", "Whether a retention limit or a discard has dropped records that a named consumer has yet to read, or its Kafka group has passed over a loss in the last day.", lag.Truncated),
 		} {
-			m.Labels = map[string]string{"consumer": quoted[1 : len(quoted)-1]}
+			m.Labels = map[string]string{"consumer": labelValue(lag.Name)}
 			metrics = append(metrics, m)
 		}
 	}

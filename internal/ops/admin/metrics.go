@@ -18,9 +18,10 @@ func ServeMetrics(ctx context.Context, replica config.Replica, backend Backend, 
 	var lags lagMeter
 	lags.backend, _ = backend.(LagBackend)
 	return telemetry.Serve(ctx, replica.Listen.Metrics, replica.Credential, log, telemetry.Source[Status]{
-		Read:    backend.Status,
-		Ready:   ready,
-		Metrics: func(s Status) []telemetry.Metric { return append(Metrics(s), lags.metrics(s.IsPrimary)...) },
+		Read:     backend.Status,
+		Ready:    ready,
+		Metrics:  func(s Status) []telemetry.Metric { return append(Metrics(s), lags.metrics(s.IsPrimary)...) },
+		WasSplit: func(s Status) bool { return len(s.Splits.Splits) > 0 },
 	}, extra...)
 }
 
@@ -68,6 +69,9 @@ func (s Status) metrics() []telemetry.Metric {
 		gauge("log_bytes", "Disk space counted against the budget.", s.Log.Bytes),
 		gauge("checkpoints_bytes", "The part of that space which checkpoints take.", s.Log.CheckpointBytes),
 		gauge("log_budget_bytes", "The disk budget.", s.Log.Budget),
+		gauge("log_capacity_bytes", "The log_bytes at which writes stop, by the budget or by the file system.", s.Log.Capacity),
+		gauge("log_room_bytes", "What is left of that.", s.Log.Capacity-s.Log.Bytes),
+		s.Log.pinMetric(),
 		flag("log_full", "Whether new writes are refused for lack of disk.", s.Log.Full),
 		telemetry.Gauge("log_holders_refused", "Credentials whose writes are refused because they hold much of a nearly full log.", len(s.Log.Holders)),
 		gauge("kept_records", "Unread records that are kept from below the floor.", s.Log.KeptRecords),

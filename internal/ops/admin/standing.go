@@ -101,5 +101,5 @@ func marginMetrics(s Status) (metrics []telemetry.Metric) {
 		telemetry.Counter("outlines_total", "Entries that the backup put together from the edges' copies.", s.Counters.Outlines),
 		telemetry.Counter("wrong_copies_total", "Entries for which an edge's copy differed from what the primary was sent.", s.Counters.WrongCopies),
 		telemetry.Counter("gave_way_total", "Times that the replica, as the primary, began to hand over unasked.", s.Counters.GaveWay),
-		telemetry.Counter("background_yielded_milliseconds_total", "Time for which catching up and old reads waited for commits.", s.Counters.YieldedMS))
+		telemetry.Counter("background_yielded_seconds_total", "Time for which catching up and old reads waited for commits.", s.Counters.YieldedMS/1000))
 }

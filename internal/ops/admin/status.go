@@ -118,6 +118,8 @@ type Status struct {
 
 	// RevocationsUnsaved says that some applied revocation is not yet stored beside the data folder.
 	RevocationsUnsaved bool `json:"revocations_unsaved,omitempty"`
+	// SaveErrors says why files beside the data folder could not be saved at the last try.
+	SaveErrors []string `json:"save_errors,omitempty"`
 
 	// Serve fills these in.
 	Version            string    `json:"version"`
@@ -170,7 +172,10 @@ type Log struct {
 	Floor  uint64 `json:"floor"` // records at or below this commit number may be gone
 	Bytes  int64  `json:"bytes"` // counted against the budget
 	Budget int64  `json:"budget"`
-	Full   bool   `json:"full"` // some or all new writes are told to retry later
+	// Capacity is the Bytes at which writes stop, by the budget or by the file system, and OfFileSystem says that it is the latter.
+	Capacity     int64 `json:"capacity_bytes"`
+	OfFileSystem bool  `json:"limited_by_file_system,omitempty"`
+	Full         bool  `json:"full"` // some or all new writes are told to retry later
 	// Refused says whose, from the primary. Holders names the credentials that are refused first, largest first.
 	Refused string      `json:"refused,omitempty"`
 	Holders []LogHolder `json:"holders,omitempty"`

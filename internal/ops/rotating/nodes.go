@@ -16,6 +16,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // nodeTimeout is how long a node has to take its certificate.
@@ -106,6 +107,9 @@ func give(ctx context.Context, a *pki.Authority, n admin.Node) error {
 	}
 	return renew(a, cert, func(renewed config.Renewal) error {
 		_, err := admin.Post[struct{}](ctx, n, nodeTimeout, admin.PathCertificate, renewed)
+		if errors.Is(err, admin.ErrNotFound) {
+			return errors.New("it runs " + wire.TooOld + "; upgrade it first")
+		}
 		return err
 	})
 }

@@ -41,7 +41,7 @@ func Flag(name, help string, on bool) Metric {
 	return Gauge(name, help, 0)
 }
 
-func newCollector(own *pki.Credential, read func() ([]Metric, error)) prometheus.Collector {
+func newCollector(own *pki.Credential, severalGroups func() bool, read func() ([]Metric, error)) prometheus.Collector {
 	info := prometheus.NewDesc(Prefix+"node_info", "The node's name, role and version.", nil,
 		prometheus.Labels{"name": own.Name, "role": string(own.Role), "version": Version()})
 	return unchecked(func(out chan<- prometheus.Metric) {
@@ -54,7 +54,7 @@ func newCollector(own *pki.Credential, read func() ([]Metric, error)) prometheus
 			Counter("log_lines_dropped_total", "Lines that were not logged, because standard error did not take them.", droppedLines.Load()),
 			Gauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.", own.Current().Expires.Unix()))
 		for _, m := range metrics {
-			if own.Group.Several() {
+			if severalGroups() {
 				labels := map[string]string{"group": strconv.Itoa(own.Group.Index)}
 				maps.Copy(labels, m.Labels)
 				m.Labels = labels

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -27,6 +28,8 @@ type Source[T any] struct {
 	Read    func(context.Context) (T, error) // a node that fails this is unhealthy
 	Ready   func(T) error                    // nil once the node can do its job
 	Metrics func(T) []Metric
+	// WasSplit, if set, says that a replica's cluster has several groups, which its certificate may be too old to say.
+	WasSplit func(T) bool
 }
 
 // Serve answers plain HTTP on address until ctx ends: /metrics, /healthz,
@@ -54,8 +57,13 @@ func newHandler[T any](own *pki.Credential, source Source[T], extra []prometheus
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	registry.MustRegister(extra...)
-	registry.MustRegister(newCollector(own, func() ([]Metric, error) {
+	var several atomic.Bool
+	several.Store(own.Group.Several())
+	registry.MustRegister(newCollector(own, several.Load, func() ([]Metric, error) {
 		snapshot, err := read(context.Background())
+		if source.WasSplit != nil && source.WasSplit(snapshot) {
+			several.Store(true)
+		}
 		return source.Metrics(snapshot), err
 	}))
 	probe := func(check func(T) error) http.HandlerFunc {

@@ -66,14 +66,13 @@ func readAfterDeleting(t *testing.T, topics int) wire.Result {
 	return got.Result
 }
 
-func TestAPositionOfFormat4PassesADiscardFromBeforeItWasMade(t *testing.T) {
+// Its agreement to skip has no date, so it could hide a later loss.
+func TestAPositionOfFormat4IsToldAgainOfADiscardFromBeforeItWasMade(t *testing.T) {
 	p := withADiscard(t)
 	opened := p.positionAt(t, wire.PositionOpen, "all", wire.Place{})
 	p.forgetDiscards(t)
 	p.upgradeTo(wire.Format6)
-	var shown error
-	if _, got := p.fetchAll(t, wire.Fetch{After: opened.Commit, Made: opened.Made, Reader: wire.ReaderOf(wire.KeyOf("r"))}); got.Result == wire.Truncated {
-		shown = errors.New("a reader that began after the only discard is truncated by the upgrade")
+	if _, got := p.fetchAll(t, wire.Fetch{After: opened.Commit, Made: opened.Made, Reader: wire.ReaderOf(wire.KeyOf("r"))}); got.Result != wire.Truncated {
+		t.Errorf("it gets %+v", got)
 	}
-	knownbug.Expect(t, shown)
 }

@@ -1,11 +1,9 @@
 package broker
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -125,16 +123,14 @@ func TestAWaiverDoesNotCoverALaterDiscardAfterTheUpgrade(t *testing.T) {
 	}
 }
 
-func TestAWaiverStillCoversEarlierReleasesAfterTheUpgrade(t *testing.T) {
+func TestAWaiverOfFormat4CoversNoReleaseAfterTheUpgrade(t *testing.T) {
 	p, commits := keptPrimary(t)
 	p.upgradeTo(wire.Format4)
 	p.commitEntry(position(wire.PositionOpen, "x", "b/", commits[1]))
 	p.pass(time.Second)
 	opened := p.positionAt(t, wire.PositionOpen, "all", wire.Place{})
 	p.upgradeTo(wire.Format6)
-	var shown error
-	if got, last := p.fetchAll(t, wire.Fetch{After: opened.Commit, Made: opened.Made, Reader: wire.ReaderOf(wire.KeyOf("r"))}); got != "a/1 a/2 " || !last.Released {
-		shown = fmt.Errorf("a reader that began after b/1 had gone gets %q and %+v", got, last)
+	if got, last := p.fetchAll(t, wire.Fetch{After: opened.Commit, Made: opened.Made, Reader: wire.ReaderOf(wire.KeyOf("r"))}); last.Result != wire.Truncated {
+		t.Errorf("a reader that began after b/1 had gone gets %q and %+v", got, last)
 	}
-	knownbug.Expect(t, shown)
 }

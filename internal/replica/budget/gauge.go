@@ -33,9 +33,10 @@ const (
 
 // A Report explains the use of a replica's disk.
 type Report struct {
-	Checkpoints int64    // their part of the bytes used
-	Free        int64    // on the file system
-	Reserve     int64    // allocated beside that
+	Checkpoints int64 // their part of the bytes used
+	Free        int64 // on the file system
+	Reserve     int64 // allocated beside that
+	Space       Space
 	Shortage    Shortage // empty unless the disk is full
 	// Beyond says that releasing the whole log would not end the shortage for long.
 	Beyond bool
@@ -169,10 +170,10 @@ func (g *Gauge) BackupRoom() vsr.Room {
 
 // Report explains the disk's use, and its shortage if the caller says that there is one.
 func (g *Gauge) Report(short bool) Report {
-	r := Report{Checkpoints: g.Checkpoints, Free: max(0, g.free-g.Reserve), Reserve: g.Reserve}
+	r := Report{Checkpoints: g.Checkpoints, Free: max(0, g.free-g.Reserve), Reserve: g.Reserve, Space: g.Space(0)}
 	switch {
 	case !short:
-	case g.Cramped() || g.Space(0).OfFileSystem:
+	case g.Cramped() || r.Space.OfFileSystem:
 		r.Shortage, r.Beyond = FileSystemShortage, g.free+g.Used-g.Checkpoints < Reserve(g.Budget)
 	case g.CrowdedByCheckpoints():
 		r.Shortage, r.Beyond = CheckpointShortage, true

@@ -103,3 +103,13 @@ func TestPlansKeepTheirRules(t *testing.T) {
 		}
 	})
 }
+
+func TestEveryHourThatIsAdvisedFitsBeforeWritesAreRefused(t *testing.T) {
+	n := Fleet{Gateways: 10_000_000, WriteEvery: 50 * time.Second}.Needs()
+	for _, hours := range []int64{1, 72, 720} {
+		budget, log := n.ReplicaDisk+(hours-1)*n.DiskPerHour, hours*3600*int64(n.WritesPerSecond/n.Groups)*logBytesPerWrite
+		if log > budget*4/5 {
+			t.Errorf("%d hours take %d bytes of a budget of %d", hours, log, budget)
+		}
+	}
+}

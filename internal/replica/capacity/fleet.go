@@ -66,7 +66,8 @@ func (f Fleet) Needs() Needs {
 	}
 	tables := f.use().Bytes() * 4 / 3 // at which status begins to warn
 	n.ReplicaMemory = max(2, divide(2*tables+reservedBytes, gib)) * gib
-	n.DiskPerHour = divide(rate*3600*logBytesPerWrite, int64(f.Groups))
-	n.ReplicaDisk = divide((n.DiskPerHour+3*checkpointBytes*int64(f.Gateways))*5/4, gib) * gib // writes are refused from four fifths
+	budgetFor := func(bytes int64) int64 { return bytes * 5 / 4 } // writes are refused from four fifths
+	n.DiskPerHour = budgetFor(divide(rate*3600*logBytesPerWrite, int64(f.Groups)))
+	n.ReplicaDisk = divide(n.DiskPerHour+budgetFor(3*checkpointBytes*int64(f.Gateways)), gib) * gib
 	return n
 }

@@ -45,6 +45,7 @@ func (s *server) saveBlocklist(ctx context.Context) {
 		}
 		r.list.Add(applied.Settled())
 		err := r.list.Save()
+		r.failure.note(err)
 		if err == nil {
 			r.saved.Store(uint64(taken))
 		} else if !failing {

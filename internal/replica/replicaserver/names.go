@@ -25,6 +25,7 @@ const (
 type namesKeeper struct {
 	saved   atomic.Pointer[past.Names]
 	unsaved chan struct{}
+	failure saveFailure
 	seen    broker.Naming // guarded by the node's lock
 	// joinedAt is where the log ended when the replica first served. Until it has applied that, its state may be of an earlier history.
 	joinedAt wire.Commit
@@ -75,7 +76,9 @@ func (s *server) saveNames(ctx context.Context) {
 			s.log.Error("there are too many consumers' names to record, so a restore of old data cannot bring back the oldest", "most", len(own.List))
 		}
 		pause := max(namesPause, time.Duration(len(own.List))*pausePerName)
-		if err := next.Save(s.config.Dir); err == nil {
+		err := next.Save(s.config.Dir)
+		s.names.failure.note(err)
+		if err == nil {
 			s.names.saved.Store(&next)
 		} else {
 			if s.warnings.Allow() {

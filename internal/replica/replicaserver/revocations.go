@@ -20,9 +20,10 @@ var errRevoked = errors.New("the certificate is revoked")
 
 // revocations keeps revoked nodes and operators out.
 type revocations struct {
-	node *replica.Node // nil in a replica that has retired
-	list *blocklist.List
-	last wire.Commit // the latest applied; guarded by the node's lock
+	node    *replica.Node // nil in a replica that has retired
+	list    *blocklist.List
+	failure saveFailure
+	last    wire.Commit // the latest applied; guarded by the node's lock
 	// saved is the latest applied that is in the blocklist's file.
 	saved   atomic.Uint64
 	unsaved chan struct{}

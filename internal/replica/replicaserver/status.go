@@ -3,6 +3,7 @@ package replicaserver
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
@@ -45,6 +46,7 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 		Log: admin.Log{
 			Floor: uint64(stats.Floor), Bytes: node.DiskUsed, Budget: int64(b.config.DiskBudget), Full: stats.Full || node.DiskFull || node.Refusing,
 			FullBecause: string(node.Room.Shortage), CheckpointBytes: node.Room.Checkpoints, FreeBytes: node.Room.Free,
+			Capacity: node.Room.Space.Capacity, OfFileSystem: node.Room.Space.OfFileSystem,
 			KeptRecords: stats.KeptRecords, KeptBytes: stats.KeptBytes, KeptLimit: replica.KeptLimit(int64(b.config.DiskBudget)), KeptFull: node.KeptFull,
 		},
 		Counters: admin.Counters{
@@ -67,6 +69,7 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 		s.Log.PinnedByFollowed = stats.Pin.Followed
 	}
 	b.enter(func() { s.RevocationsUnsaved = b.revocations.saved.Load() < uint64(b.node.LastRevocation()) })
+	s.SaveErrors = saveErrors(&b.revocations.failure, &b.names.failure)
 	b.describeCopies(&s)
 	s.ForgetfulMQTT, s.Capacity = forgetful, b.describeCapacity(&stats)
 	s.MovePlans = host(b).movePlans(shared.Directory)
@@ -93,6 +96,20 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 		s.Digest = fmt.Sprintf("%016x", node.Digest)
 	}
 	return s, nil
+}
+
+// A saveFailure is the outcome of the last attempt to save a file.
+type saveFailure struct{ last atomic.Pointer[error] }
+
+func (f *saveFailure) note(err error) { f.last.Store(&err) }
+
+func saveErrors(files ...*saveFailure) (texts []string) {
+	for _, f := range files {
+		if err := f.last.Load(); err != nil && *err != nil {
+			texts = append(texts, (*err).Error())
+		}
+	}
+	return texts
 }
 
 func refusals(node *replica.Status) (refused string, holders []admin.LogHolder) {
