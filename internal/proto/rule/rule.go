@@ -185,6 +185,10 @@ const (
 
 // The rules of format 7.
 const (
+	// Upgrades.
+
+	StopFromFormat5 Rule = 7 // a log that comes straight from format 5 has stopped for that, and overlooks the clock's jump
+
 	// Fleet commands.
 
 	FleetNamedSender Rule = 7 // a status or a cancellation may name the command's sender

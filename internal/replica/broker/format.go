@@ -22,7 +22,8 @@ func (b *Broker) enterFormat(format wire.Format) {
 	if old.Has(rule.ReleaseByTopic) && !old.Has(rule.UnsureRegisterKeepsRecords) && format.Has(rule.AwaitedRegister) {
 		b.topicLog.AwaitRegister()
 	}
-	if old.Has(rule.Deadlines) && !old.Has(rule.CountedClockJumps) && format.Has(rule.FarDeadlines) {
+	stopped := !old.Has(rule.CountedClockJumps) && format.Has(rule.FarDeadlines) || !old.Has(rule.FarDeadlines) && format.Has(rule.StopFromFormat5)
+	if stopped && old.Has(rule.Deadlines) {
 		b.dates.AllowForUpgradeStop()
 	}
 	for b.entry.Format < min(format, wire.LatestFormat) {

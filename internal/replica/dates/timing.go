@@ -48,7 +48,7 @@ func (c *Clock) DoubtUncountedJumps() {
 	c.timing.countedFrom = uint64(max(0, c.entry.Clock.Add(wire.MaxDeadline+wire.MaxGrace-wire.ClockJump).UnixMilli()))
 }
 
-// AllowForUpgradeStop runs when a log goes to format 6 without serving in format 5. Every node has stopped for that, so the clock jumps once.
+// AllowForUpgradeStop runs when a log passes over a format without serving in it. Every node has stopped for that, so the clock jumps once.
 func (c *Clock) AllowForUpgradeStop() {
 	c.timing.byUpgrade = uint64(wire.ClockJump.Milliseconds())
 }
