@@ -6,11 +6,13 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/local/localtest"
 	"corvale.example/harrowgate/internal/lab/releases"
 	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -62,7 +64,11 @@ func TestALimitThatWasLiftedBeforeTheUpgradeStaysLiftedAfterASalvage(t *testing.
 	old.must(r.Kill(), os.CopyFS(data, os.DirFS(r.Data)), r.Start())
 	release.run(old, argv("status --wait --timeout 50s")...)
 	release.run(old, argv("retention --max-age 0")...)
-	_, err := old.Groups[1].Commit(old.ctx(), admin.Change{Configure: &admin.Configure{MaxBytes: new(int64(200 << 20))}})
+	primary := old.primaryOf(1)
+	node := admin.NewNode(old.issue(pki.AdminName, pki.RoleAdmin), pki.RoleReplica, primary.Listen.Admin) // today's client refuses this release
+	defer node.Close()
+	change := admin.Change{Since: primary.Commit, Configure: &admin.Configure{MaxBytes: new(int64(200 << 20))}}
+	_, err := admin.Post[admin.Changed](old.ctx(), node, time.Minute, "/v1/commit", change)
 	old.must(err, old.Close())
 
 	c := old.launchSuccessor(old.Dir)

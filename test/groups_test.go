@@ -23,7 +23,9 @@ func inGroup(name string, group int) string { return fmt.Sprint(name, wire.Group
 func (c *cluster) primaryOf(group int) admin.Status {
 	c.t.Helper()
 	status, err := c.Groups[group].Primary(c.ctx())
-	c.must(err)
+	if !errors.Is(err, admin.ErrTooOld) {
+		c.must(err)
+	}
 	return status
 }
 

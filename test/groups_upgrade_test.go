@@ -45,5 +45,5 @@ func TestAnOldReplicaHoldsTheFormatOfEveryGroup(t *testing.T) {
 
 	restart(old.Node)
 	c.eventually("every group has switched", inFormat(wire.LatestFormat))
-	c.awaitStatus("Format 6.")
+	c.awaitStatus("Format 7.")
 }

@@ -10,12 +10,13 @@ import (
 )
 
 func TestAnHTTPSReaderPagesOverAnEarlierDiscardAcrossTheUpgrade(t *testing.T) {
-	c := buildRelease(t, releases.Format4).startAs(t, local.Options{Replicas: 3, Edges: 1})
+	release := buildRelease(t, releases.Format4)
+	c := release.startAs(t, local.Options{Replicas: 3, Edges: 1})
 	gateway, web, cursor := c.client("gw", 1), c.webReader("web", ""), "0"
 	for _, topic := range []string{"a", "b", "c", "d", "junk", "e", "f", "junk"} {
 		c.publish(gateway, topic, topic)
 	}
-	c.command(argv("topics junk --delete --discard"))
+	release.run(c, argv("topics junk --delete --discard")...)
 	expect := func(want string) {
 		t.Helper()
 		got, next, code := web.page(cursor, 1)
