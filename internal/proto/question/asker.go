@@ -145,12 +145,26 @@ func (a *Answer) Judge(i int, span time.Duration) (state string, last time.Time)
 		return Unknown, last
 	case stored != 0 && stored >= from:
 		return "", last
-	case stored == 0 && a.Unlisted != 0 && int64(a.Unlisted) >= from, a.WentBack != nil && a.WentBack.Unix() >= from:
+	case a.mayBeSince(cmp.Or(stored, int64(a.Unlisted)), from), a.WentBack != nil && a.WentBack.Unix() >= from:
 		return Unknown, last
 	case stored == 0 && a.Unlisted == 0 && a.WentBack == nil:
 		return Never, last
 	}
 	return Silent, last
+}
+
+// A SlowSpell is a time in which the cluster's date was behind, until it was stepped ahead.
+type SlowSpell struct {
+	Behind time.Duration `json:"behind_ns"`
+	Ended  time.Time     `json:"ended"` // by the present date
+}
+
+// mayBeSince reports whether something that is dated at a second, unless that is 0, may have happened at another or later.
+func (a *Answer) mayBeSince(dated, from int64) bool {
+	return dated != 0 && (dated >= from || slices.ContainsFunc(a.Slow, func(s SlowSpell) bool {
+		corrected := time.Unix(dated, 0).Add(s.Behind).Unix()
+		return corrected+1 >= from && corrected <= s.Ended.Unix()
+	}))
 }
 
 // dateTolerance is how many seconds a backup's idea of the date may be behind the primary's.

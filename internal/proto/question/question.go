@@ -82,6 +82,8 @@ type Answer struct {
 	Stored []byte `json:"stored,omitempty"`
 	// Unlisted is the last second in which a gateway with a 0 can have stored a record. If it is 0, they never have.
 	Unlisted uint32 `json:"unlisted,omitempty"`
+	// Slow lists the times in which the cluster's date was behind, so that those seconds are too early.
+	Slow []SlowSpell `json:"slow,omitempty"`
 
 	Tag *TagAnswer `json:"tag,omitempty"`
 

@@ -38,6 +38,7 @@ func (b *Broker) Answer(group int, q *question.Question, a *question.Answer) (co
 		a.Stored = le.AppendUint32(a.Stored, b.tags.LastStored(q.Key(i)))
 	}
 	a.Unlisted, a.Date = b.tags.Unlisted(), time.Unix(int64(b.dates.Second()), 0).UTC()
+	a.Slow = new(b.dates.Calendar()).SlowSpells()
 	return end == q.Count(), nil
 }
 

@@ -68,6 +68,22 @@ func TestAnUpgradeLeavesUnknownWhatFormat4DidNotKeep(t *testing.T) {
 	p.expectTag(t, "tagged", 9, question.Unknown)
 }
 
+func TestAGatewayIsNotCalledSilentBecauseTheDateWasSlow(t *testing.T) {
+	p := newPrimary2(nil)
+	p.head.Format = uint8(wire.LatestFormat)
+	p.head.Clock += 10 * 3600_000
+	p.commitEntry(AppendLead(nil, 2*time.Hour))
+	p.storeTags(t, "early", 0)
+	p.head.Clock += 3602_000
+	p.storeTags(t, "recent", 0)
+	p.commitEntry(AppendLead(nil, 0))
+	p.storeTags(t, "later", 0)
+	p.expectHourOf(t, map[string]string{"early": question.Silent, "recent": question.Unknown, "later": ""})
+	p.head.Clock += 3602_000
+	p.storeTags(t, "other", 0)
+	p.expectHourOf(t, map[string]string{"early": question.Silent, "recent": question.Silent, "later": question.Silent})
+}
+
 func TestAFullTableOfTagsGivesNoWrongAnswer(t *testing.T) {
 	p := newPrimary2(nil)
 	p.head.Format = uint8(wire.Format5)
