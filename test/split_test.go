@@ -76,7 +76,7 @@ func TestMovedGatewaysKeepTheirConnectionsSessionsTicketsAndCommands(t *testing.
 		t.Errorf("the MQTT message was stored %d times", next.Offset)
 	}
 	c.command(argv("credential inspect "+movedName("thief")), "revoked", "group 1")
-	c.command([]string{"consume", "$audit/", "--limit", "3"}, `"split":{"group":0,"plan"`)
+	c.command([]string{"consume", "$audit/", "--limit", "4"}, `"split":{"group":0,"plan"`)
 
 	// The child needs its parent no longer, and the edge remembers it.
 	c.must(local.Each(c.Group(0), (*local.Replica).Kill), c.Edges[0].Stop(), c.Edges[0].Start())

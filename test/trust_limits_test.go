@@ -3,7 +3,6 @@ package test
 import (
 	"testing"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 )
 
@@ -53,5 +52,18 @@ func TestARevocationCoversAnOldFastCertificateThatNobodyKnowsOf(t *testing.T) {
 	w := startCalm(t, oneSmallGroup).workbench()
 	w.issueAhead("meter")
 	w.command(argv("credential revoke meter --allow-unknown"))
-	knownbug.Expect(t, w.writesThoughRevoked(w.credentialIn("meter.pem")))
+	w.awaitRevoked("meter.pem")
+	w.must(w.writesThoughRevoked(w.credentialIn("meter.pem")))
+	w.command([]string{"credential", "inspect", "meter", "--file", w.path("meter.pem")}, "that certificate is revoked")
+
+	// The name's next certificates work, and keeping one of them does not bring the old one back.
+	w.issueFile("meter", "next.pem")
+	w.run("since next.pem", "commit")
+	w.issueFile("meter", "third.pem")
+	w.command([]string{"credential", "revoke", "meter", "--keep", w.path("third.pem")})
+	w.must(w.Edges[0].Kill(), w.Edges[0].Start())
+	w.ready()
+	w.awaitRevoked("next.pem")
+	w.awaitRevoked("meter.pem")
+	w.run("since third.pem", "commit")
 }

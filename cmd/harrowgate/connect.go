@@ -83,7 +83,8 @@ func (a *access) credential(file, name string, role pki.Role, topics ...string) 
 	} else if a.ordered { // with one group too, since a split would otherwise serve half of the earlier runs' records from the new group
 		name += fmt.Sprint(wire.GroupSuffix, wire.GroupOf(a.writes, cluster.GroupMap().Roots))
 	}
-	issued, err := authority.Issue(pki.Identity{Name: name, Role: role, Topics: topics, Transient: true})
+	now := uint64(time.Now().UnixNano()) // it outlives any earlier revocation of its name
+	issued, err := authority.Issue(pki.Identity{Name: name, Role: role, Topics: topics, Issued: now, Precedents: wire.NewPrecedents(now), Transient: true})
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +103,7 @@ func followAuthority(cluster config.Cluster, issuer *pki.Authority, id pki.Ident
 	time.AfterFunc(authorityPeriod, func() {
 		if authority, err := cluster.Authority(); err == nil && !bytes.Equal(authority.PEM(), issuer.PEM()) {
 			// It keeps its time of issue, so that a revocation still covers it.
-			next, err := authority.Issue(pki.Identity{Name: id.Name, Role: id.Role, Topics: id.Topics, Issued: id.Issued, Transient: true})
+			next, err := authority.Issue(pki.Identity{Name: id.Name, Role: id.Role, Topics: id.Topics, Issued: id.Issued, Precedents: id.Precedents, Transient: true})
 			if err == nil && credential.Replace(next.PEM()) == nil {
 				issuer = authority
 			}

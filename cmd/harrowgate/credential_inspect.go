@@ -17,6 +17,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/revoking"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 type inspection struct {
@@ -97,7 +98,7 @@ Without a quorum, only what no later entry can change is given as an answer.`,
 		}
 		certificates := expiryFindings(register.Grants[in.Name], newest)
 		if held != nil {
-			certificates = op.certificateFindings(in.Name, held, newest)
+			certificates = op.certificateFindings(ctx, in.Name, held, newest)
 		} else if in.Current && !revoking.IsRecorded(op.cluster, in.Name, register) && !newest.HasRegistered() && in.TagAt == 0 {
 			certificates = []string{"no credential is known to have this name, which is matched exactly, case included"}
 		}
@@ -174,7 +175,7 @@ func expiryFindings(grants []config.Grant, seen *admin.Credential) []string {
 	return []string{"its certificate expired on " + date}
 }
 
-func (op *operator) certificateFindings(name string, held *pki.Credential, seen *admin.Credential) []string {
+func (op *operator) certificateFindings(ctx context.Context, name string, held *pki.Credential, seen *admin.Credential) []string {
 	switch {
 	case held.Authority() != op.cluster.AuthorityID():
 		return []string{"that certificate belongs to another cluster"}
@@ -186,11 +187,21 @@ func (op *operator) certificateFindings(name string, held *pki.Credential, seen 
 		return []string{"that certificate is revoked"}
 	case held.IsRevoked(seen.RevokedBefore):
 		return []string{"that certificate is revoked, since its issuer reached no cluster and did not know of the name's revocation. To admit it, give it to \"credential revoke --keep\""}
+	case wire.IsRevokedAsOld(name, held.Issued, held.Precedents, seen.RevokedBefore, func(name string) uint64 { return op.revokedBefore(ctx, name) }):
+		return []string{"that certificate is revoked, whatever its date, since an earlier version issued it. Issue the name again, or give the certificate to \"credential revoke --keep\""}
 	case len(held.Topics) > 0:
 		return []string{fmt.Sprintf("that certificate is a %s's, only for %s", held.Role, describeTopics(held.Topics))}
 	default:
 		return nil
 	}
+}
+
+// revokedBefore returns the latest time of a name's revocation that a replica reports, or 0.
+func (op *operator) revokedBefore(ctx context.Context, name string) (before uint64) {
+	for _, answer := range op.client.InspectCurrent(ctx, name) {
+		before = max(before, answer.Value.RevokedBefore)
+	}
+	return before
 }
 
 func (in *inspection) stateFindings(seen *admin.Credential, held *pki.Credential) (findings []string) {

@@ -97,7 +97,7 @@ func (c *Core) refusal(now time.Duration, key wire.Key, identity *Identity, term
 	case c.Uplink.Commit() == 0:
 		// Until then the edge knows neither a commit number nor who is revoked.
 		return &wire.Error{Code: wire.CodeBusy, Text: "this edge has not yet heard from a serving replica"}
-	case identity.isRevoked(c.clientsRevokedBefore(key)):
+	case identity.isRevoked(key, c.clientsRevokedBefore):
 		return revokedError(identity.Name)
 	case c.hasEnded(now, identity):
 		return expiredError(identity.Name)

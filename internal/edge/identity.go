@@ -34,8 +34,11 @@ type Identity struct {
 	Speaks wire.Format
 }
 
-func (id *Identity) isRevoked(before uint64) bool {
-	return wire.IsRevoked(id.Issued, id.Precedents, before)
+// isRevoked takes the key of the identity's name, and a function that returns the time of a key's revocation, or 0.
+func (id *Identity) isRevoked(key wire.Key, timeOf func(wire.Key) uint64) bool {
+	before := timeOf(key)
+	return wire.IsRevoked(id.Issued, id.Precedents, before) ||
+		wire.IsRevokedAsOld(id.Name, id.Issued, id.Precedents, before, func(name string) uint64 { return timeOf(wire.KeyOf(name)) })
 }
 
 // covers reports whether the identity has the right to every topic that begins

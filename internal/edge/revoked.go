@@ -40,7 +40,7 @@ func (c *Core) cutOff(now time.Duration, r wire.Revocation) {
 	c.newlyRevoked = append(c.newlyRevoked, wire.ReaderOf(r.Key))
 	if cred := c.credentials.find(r.Key); cred != nil {
 		for _, conn := range slices.Clone(cred.conns) {
-			if conn.identity.isRevoked(c.clientsRevokedBefore(r.Key)) {
+			if conn.identity.isRevoked(r.Key, c.clientsRevokedBefore) {
 				c.disconnect(now, conn, revokedError(conn.identity.Name))
 			}
 		}
@@ -53,7 +53,7 @@ func revokedError(name string) *wire.Error {
 
 // CheckRevoked returns an error if the core's own group has revoked a certificate.
 func (c *Core) CheckRevoked(identity Identity) error {
-	if identity.isRevoked(c.revoked[wire.KeyOf(identity.Name)]) {
+	if identity.isRevoked(wire.KeyOf(identity.Name), func(key wire.Key) uint64 { return c.revoked[key] }) {
 		return revokedError(identity.Name)
 	}
 	return nil

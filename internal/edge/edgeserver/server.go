@@ -284,7 +284,7 @@ func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, 
 
 // checkRevoked asks every group's core, since any may be the first to know.
 func (s *server) checkRevoked(id pki.Identity) (err error) {
-	if id.IsRevoked(s.kept.list.RevokedBefore(id.Name)) {
+	if id.IsRevokedIn(s.kept.list.RevokedBefore) {
 		return fmt.Errorf("this certificate of %q is revoked", id.Name)
 	}
 	for _, g := range s.live.First.Set {

@@ -16,7 +16,8 @@ import (
 )
 
 // A revocation covers the certificates that are dated before it. So a new certificate must be dated after
-// its name's revocations, and no later than it has to be. One whose date cannot be checked also has wire.Precedents.
+// its name's revocations, and no later than it has to be. One whose date cannot be checked also has wire.Precedents,
+// and so has one of a name that has been revoked, which tells it from those of version 0.5.0.
 
 // maxPostdating is how far ahead a certificate may be dated to get past a revocation. It is valid from a day before its date.
 const maxPostdating = 23 * time.Hour
@@ -53,6 +54,7 @@ type Dates struct {
 	began      time.Time                  // not after any of them
 	earliest   map[string]uint64          // for each name that is revoked through a time which this machine's clock has not reached
 	precedents map[string]wire.Precedents // for each name with a past; nil if the clock was checked
+	revoked    map[string]config.RevokedName
 }
 
 // NewDates reads what the folder and the cluster know of the names. It warns of those that another folder may have revoked unseen.
@@ -61,7 +63,7 @@ func NewDates(ctx context.Context, cluster config.Cluster, names []string, conta
 	if err != nil {
 		return Dates{}, err
 	}
-	d := Dates{began: time.Now(), earliest: map[string]uint64{}}
+	d := Dates{began: time.Now(), earliest: map[string]uint64{}, revoked: revocations}
 	limit := uint64(d.began.Add(maxPostdating).UnixNano())
 	var ahead []string
 	for _, name := range names {
@@ -138,8 +140,11 @@ func (d Dates) Now(name string) uint64 { return max(uint64(time.Now().UnixNano()
 
 // Precedents returns those of a name's new certificate.
 func (d Dates) Precedents(name string) wire.Precedents {
-	if d.precedents == nil {
-		return ""
+	switch {
+	case d.precedents != nil:
+		return cmp.Or(d.precedents[name], wire.NewPrecedents(0))
+	case d.revoked[name].Latest() != 0:
+		return wire.NewPrecedents(d.Earliest(name)) // it outlives every revocation up to its date
 	}
-	return cmp.Or(d.precedents[name], wire.NewPrecedents(0))
+	return ""
 }

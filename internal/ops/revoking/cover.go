@@ -7,7 +7,10 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/renewal"
+	"corvale.example/harrowgate/internal/proto/rule"
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
 
@@ -57,6 +60,27 @@ func (r Revoker) cover(ctx context.Context, revocations []admin.Revocation, regi
 	}
 	r.postdated = true
 	return r.Revoke(ctx, later)
+}
+
+// coverOld revokes the names' certificates that have no wire.Precedents, whatever their dates. Nothing may know of one that version 0.5.0
+// has dated ahead. Before format 7 it does nothing, since a rollback would bring back issuers that give a name's next certificate none.
+func (r Revoker) coverOld(ctx context.Context, revocations []admin.Revocation) error {
+	var list []admin.Revocation
+	for _, each := range revocations {
+		if !pki.IsReserved(each.Name) && each.Name != renewal.SignerName { // the cluster's own certificates go by their dates
+			list = append(list, admin.Revocation{Name: wire.OldCertificatesOf(each.Name), IssuedBefore: wire.OldCertificatesTime})
+		}
+	}
+	if len(list) == 0 {
+		return nil
+	}
+	_, err := admin.AskGroups(r.Groups, func(c *admin.Client) (progress, error) {
+		if o := c.Glance(ctx); o.Primary != nil && !wire.Format(o.Replicas[*o.Primary].Format).Has(rule.OldCertificatesRevoked) {
+			return progress{}, nil
+		}
+		return r.commit(ctx, c, list)
+	})
+	return err
 }
 
 // coverAgain commits the recorded revocations that are dated in the future to cover a certificate in the register.

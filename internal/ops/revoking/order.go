@@ -49,7 +49,12 @@ func (r Revoker) Execute(ctx context.Context, o Order, first func(context.Contex
 	}
 	commit, err = r.Revoke(ctx, revocations)
 	if !keeping && !errors.Is(err, admin.ErrInvalid) {
-		later, uncovered := r.cover(ctx, revocations, register)
+		var unknown error
+		if err == nil {
+			unknown = r.coverOld(ctx, revocations)
+		}
+		later, known := r.cover(ctx, revocations, register)
+		uncovered := errors.Join(unknown, known)
 		if commit = max(commit, later); err == nil && uncovered != nil {
 			err = fmt.Errorf("a certificate that is dated ahead of this machine's clock still works: %w", uncovered)
 		}

@@ -65,7 +65,7 @@ type Identity struct {
 	Group    wire.Group // of a replica, in a cluster of several
 	Lineup   int        // of a replica: which set of its group's replicas it is one of
 	Replaces [][16]byte // the clusters that an edge's own has replaced: see statement.go
-	// Precedents is set if the issuer could not check Issued against the cluster's date.
+	// Precedents is set if the issuer could not check Issued against the cluster's date, or the name had been revoked.
 	Precedents wire.Precedents
 	// Transient marks one that a command has made for itself from the folder, and makes again after a rotation.
 	Transient bool
@@ -75,6 +75,12 @@ type Identity struct {
 // IsRevoked reports whether its name's revocation of the certificates before a time covers this one.
 func (id Identity) IsRevoked(before uint64) bool {
 	return wire.IsRevoked(id.Issued, id.Precedents, before)
+}
+
+// IsRevokedIn is IsRevoked for all that can revoke the certificate. timeOf returns the time of a name's revocation, or 0.
+func (id Identity) IsRevokedIn(timeOf func(name string) uint64) bool {
+	before := timeOf(id.Name)
+	return id.IsRevoked(before) || wire.IsRevokedAsOld(id.Name, id.Issued, id.Precedents, before, timeOf)
 }
 
 // ReplicaName is the credential and folder name of replica index.
@@ -99,6 +105,11 @@ var reservedName = regexp.MustCompile(`^(admin|(replica|edge)-[0-9]+)$`)
 // groupReplicaName is reserved too. Only issuing checks that, since a certificate of
 // such a name may be older than groups.
 var groupReplicaName = regexp.MustCompile(`^replica-[0-9]+-[0-9]+$`)
+
+// IsReserved reports whether a name is that of a node, or of the first operator.
+func IsReserved(name string) bool {
+	return reservedName.MatchString(name) || groupReplicaName.MatchString(name)
+}
 
 // ReplicaIndex returns the index within its group of the replica that id names, if it is one.
 func (id Identity) ReplicaIndex() (int, bool) {

@@ -3,6 +3,8 @@ package wire
 import (
 	"cmp"
 	"slices"
+
+	"corvale.example/harrowgate/internal/proto/rule"
 )
 
 // A ListingNote tells the log about a gateway's HTTPS read. A Listed command counts as delivered only if
@@ -72,7 +74,7 @@ func (h HandOver) ListingNote(format Format) (n ListingNote, ok bool) {
 	if format < Format6 || h.Len() == 0 || h.At(0).Commit&skippedMark == 0 || !h.At(0).Listed {
 		return n, false
 	}
-	n = ListingNote{Reader: h.At(0).Reader, From: h.At(0).Commit &^ skippedMark, Exact: format >= Format7}
+	n = ListingNote{Reader: h.At(0).Reader, From: h.At(0).Commit &^ skippedMark, Exact: format.Has(rule.FleetExactLines)}
 	for c := NewCursor(h[handOverSize:]); c.Len() >= handOverSize; {
 		if r := (CommitRange{c.Commit(), c.Commit()}); !n.Exact {
 			n.Lines = n.Lines.With(r.After, r.Through)

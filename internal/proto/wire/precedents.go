@@ -13,7 +13,7 @@ const MaxPrecedents = 8
 
 // Precedents is what a certificate's issuer knew of its name, if that issuer could not check its clock against the cluster's.
 // The certificate's date may then be too late, so it outlives only the revocations that are listed here.
-// It is empty for a certificate whose date was checked.
+// If the date was checked, it is empty, unless the name had been revoked: it then has the time at which issuing began.
 //
 //	| the time of the name's last revocation, or 0 | the date of a later certificate or pending revocation... |, as varints
 type Precedents string
@@ -43,6 +43,25 @@ func IsRevoked(issued uint64, p Precedents, revokedBefore uint64) bool {
 	}
 	known := p.appendTimes(make([]uint64, 0, 1+MaxPrecedents))
 	return known[0] < revokedBefore && !slices.Contains(known, revokedBefore)
+}
+
+// OldCertificatesOf returns the name under which a name's certificates without Precedents are revoked, whatever their dates.
+// Version 0.5.0 gave those any date that its clock showed. Today's issuers give Precedents to a revoked name's next certificate.
+func OldCertificatesOf(name string) string {
+	const suffix = " (its old certificates)"
+	if len(name)+len(suffix) > MaxName {
+		return fmt.Sprintf("%x%s", KeyOf(name), suffix)
+	}
+	return name + suffix
+}
+
+// OldCertificatesTime is the time of each such revocation. It is in the first second of 1970, so no name's own has it.
+const OldCertificatesTime = 7_000_007
+
+// IsRevokedAsOld reports whether the revocation of OldCertificatesOf a name covers a certificate.
+// It spares the one that the name's own revocation keeps. timeOf returns the time of a name's revocation, or 0.
+func IsRevokedAsOld(name string, issued uint64, p Precedents, revokedBefore uint64, timeOf func(name string) uint64) bool {
+	return revokedBefore != 0 && p == "" && issued != revokedBefore && timeOf(OldCertificatesOf(name)) != 0
 }
 
 // String joins the times with dots.

@@ -25,7 +25,7 @@ const (
 // fleetCall returns the running command, if it is a fleet request.
 func fleetCall(entry *apply.Entry) (call fates.Call, wellFormed bool) {
 	call = fates.Call{FleetRequest: new(wire.FleetRequest), Sender: entry.Command.Name, At: entry.At, Format: entry.Format}
-	return call, call.Decode(entry.Command.Body) == nil
+	return call, call.Decode(entry.Command.Body) == nil && (len(call.SentBy) == 0 || entry.Format.Has(rule.FleetNamedSender))
 }
 
 // fleetRequest runs a command of wire.KindFleet.

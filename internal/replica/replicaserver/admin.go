@@ -50,7 +50,7 @@ func served[T any](b backend, ask func(*broker.Broker) T) (none T, _ error) {
 
 func (b backend) Revoked(id pki.Identity) bool {
 	if b.Opening() {
-		return id.IsRevoked(b.revocations.list.RevokedBefore(id.Name))
+		return id.IsRevokedIn(b.revocations.list.RevokedBefore)
 	}
 	return b.revocations.revoked(id)
 }

@@ -40,11 +40,13 @@ func (s *server) watchRevocations() {
 }
 
 func (r *revocations) revoked(id pki.Identity) bool {
-	before := r.list.RevokedBefore(id.Name)
-	if r.node != nil {
-		before = max(before, r.node.RevokedBefore(wire.KeyOf(id.Name)))
-	}
-	return id.IsRevoked(before)
+	return id.IsRevokedIn(func(name string) uint64 {
+		before := r.list.RevokedBefore(name)
+		if r.node != nil {
+			before = max(before, r.node.RevokedBefore(wire.KeyOf(name)))
+		}
+		return before
+	})
 }
 
 // shutOutRevoked closes the connections of revoked certificates. The caller holds the node's

@@ -95,6 +95,7 @@ type inForce struct {
 	edge      wire.Commit   // see Tickets.Epoch
 	bareUntil time.Duration // the log's time until which edges open tickets with bare keys
 	sum       uint64        // of latest: see Sum
+	ofOld     int           // entries of latest that are for wire.OldCertificatesOf a name
 
 	// Once half of list has been replaced, each addition copies a little of the rest
 	// to fresh, which in the end takes its place.
@@ -114,7 +115,9 @@ func (r *inForce) add(v Revocation) {
 	}
 	if old, found := r.latest[v.Key]; found {
 		r.sum -= xxh3.HashSeed(v.Key[:], old.before)
+		r.ofOld -= int(wire.Flag(old.before == wire.OldCertificatesTime, 1))
 	}
+	r.ofOld += int(wire.Flag(v.IssuedBefore == wire.OldCertificatesTime, 1))
 	r.sum += xxh3.HashSeed(v.Key[:], v.IssuedBefore)
 	r.list, r.latest[v.Key], r.newest = append(r.list, v), revoked{v.IssuedBefore, v.Commit, v.checked}, v.Commit
 }
@@ -224,7 +227,7 @@ func (t *Table) SenderMayBeRevoked() bool {
 }
 
 // Len returns how many names have a revocation.
-func (t *Table) Len() int { return len(t.latest) }
+func (t *Table) Len() int { return len(t.latest) - t.ofOld }
 
 // Newest returns the Commit of the latest revocation, or 0.
 func (t *Table) Newest() wire.Commit { return t.newest }
