@@ -10,7 +10,8 @@
 - **Test:** `TestAMessageThatMQTT311CannotRefuseKeepsNoLaterOneOut` in `internal/edge/mqttconn`.
 - **Fourth fix:** The third stopped a tester's Paho meter for good, as 0.5.0 did. It sent one refused status, and then waited for each reading's PUBACK. Now only a message on the refused one's topic is held back, which covers `mosquitto_pub`: `TestInMQTT311APahoMeterThatWaitsForEachReadingGoesOnAfterARefusedStatus`.
 - **Fifth fix:** A client that has two other messages in flight together does not wait for each. Its newest acknowledgement is now held back on every topic, and after any refusal: `TestInMQTT311TheLastAcknowledgementOfABurstPassesNoRefusalOnAnotherTopic`. A program that waits for a whole burst then stops, as with 0.5.0. Holding back for a bounded time was not built, since it would still mislead a program without a timeout.
-- **Still open:** That meter sends the same packets as a program that sends just one later message, and takes its PUBACK for all. Acknowledging misleads the second, and not doing so stops the first. The edge goes by the topic. `TestInMQTT311ARefusalNeitherStopsAProgramNorMisleadsIt` is expected to fail.
+- **The limit:** That meter sends the same packets as a program that sends just one later message, and takes its PUBACK for all. Acknowledging misleads the second, and not doing so stops the first. The edge goes by the topic. Every acknowledgement is true, and always closing would silence that meter for good.
+- **Sixth fix:** So the operator must see each refusal, and only a connection's first was logged and counted. Now one function refuses every message, and notes it: `TestInMQTT311EachRefusedMessageIsNotedOnce`.
 - **Cost:** On that topic, acknowledgements come one message late until the client drops the refused one. `mosquitto_pub -l` never ends, as with 0.5.0.
 
 **Checked independently, by a model:** By reading only. The two programs do send the same packets, so no answer serves both. But only one answer misleads. Holding back on every topic, or closing as 0.5.0 did, stops the meter and reports no false success. So the overlooked message is a choice, and new since 0.5.0, though each acknowledgement that is sent is true. Left to try: on other topics, hold the newest acknowledgement for a bounded time, which would expose the refusal to programs with a timeout.

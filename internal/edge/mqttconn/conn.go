@@ -126,8 +126,9 @@ type Effects struct {
 type Note struct {
 	What     string
 	Why      *mqtt.Error
-	Loss     bool // messages or records are gone, and this may be the only sign of it
-	ByClient bool // the refusal is not the edge's
+	Topic    string // of a message that is refused
+	Loss     bool   // messages or records are gone, and this may be the only sign of it
+	ByClient bool   // the refusal is not the edge's
 }
 
 // A Miss is a reason why a subscriber lacks something.

@@ -91,7 +91,7 @@ func (c *Conn) beginToEnd(why *mqtt.Error) {
 		return
 	}
 	c.ending, c.farewell, c.endedAt, c.drainedBy = true, why, c.now, c.now+answerPatience
-	if why != nil {
+	if why != nil && !slices.ContainsFunc(c.out.Notes, func(n Note) bool { return n.Why == why }) {
 		c.note("closed a connection", why)
 	}
 }

@@ -57,7 +57,7 @@ func (c *Conn) refuseAtLimit() {
 	for i := range c.waiting {
 		if m := &c.waiting[i]; m.heldID() != 0 {
 			delete(c.unstored, m.id)
-			m.refusal = why
+			c.refuseMessage(m, m.Topic, why)
 		}
 	}
 }

@@ -46,14 +46,3 @@ func TestABurstOfLargeMessagesAtQoS2IsNotCutOff(t *testing.T) {
 	}
 	expectBug(t, r.ending, "the connection is closed")
 }
-
-// One program waits for each acknowledgement before it sends more, and another takes its last for all. Both send these packets.
-func TestInMQTT311ARefusalNeitherStopsAProgramNorMisleadsIt(t *testing.T) {
-	acknowledges := func(topic string) bool {
-		r := connectedRig(t, mqtt.V311, wire.MQTTSession{})
-		r.send(mqttclient.MarkRepeat(r.badMessage(1)), r.Publish(nil, 1, 2, topic, nil))
-		r.commit()
-		return len(r.got) > 0
-	}
-	expectBug(t, !acknowledges("own/t") && acknowledges("own/other"), "on the refused message's topic the first program stops, and on another the second is misled")
-}

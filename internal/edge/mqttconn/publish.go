@@ -74,14 +74,15 @@ func (c *Conn) publish(p *mqtt.Packet) *mqtt.Error {
 		c.published, m.topic = true, xxh3.Hash(p.Topic)
 		c.noteNewest(m.id, m.topic)
 	}
-	switch m.refusal = c.takeContent(&m, p); {
+	if why := c.takeContent(&m, p); why != nil {
+		c.refuseMessage(&m, p.Topic, why)
+	}
+	switch {
 	case m.refusal == nil:
 	case c.canRefuse(&m):
 		m.Write = wire.Write{}
 	case c.writer.Version == mqtt.V5 && m.refusal.Reason == mqtt.OverQuota:
-		// The CONNACK allowed this packet, and closing would lose the client's next messages at QoS 0 too.
-		c.noteLoss("dropped a message at QoS 0", m.refusal)
-		return nil
+		return nil // the CONNACK allowed this packet, and closing would lose the client's next messages at QoS 0 too
 	case m.again:
 		c.leaveUnanswered(&m)
 		return nil
@@ -111,6 +112,12 @@ func (c *Conn) publish(p *mqtt.Packet) *mqtt.Error {
 	}
 	c.waiting, c.waitingBytes = append(c.waiting, m), c.waitingBytes+m.size()
 	return nil
+}
+
+// refuseMessage is the one place where that happens, so that the operator learns of each refusal, whatever the client makes of it.
+func (c *Conn) refuseMessage(m *message, topic []byte, why *mqtt.Error) {
+	m.refusal = why
+	c.out.Notes = append(c.out.Notes, Note{What: "refused a message", Why: why, Topic: string(topic[:min(len(topic), wire.MaxTopic)]), Loss: m.qos == 0})
 }
 
 // awaitsStorage reports whether a copy of a message is under way or waits.
@@ -286,7 +293,10 @@ func (c *Conn) stored(cmd *command, replies []wire.Reply) {
 			delete(c.unstored, m.id)
 		}
 		if m.refusal == nil {
-			m.refusal, replies = c.refusalOf(m, &replies[0]), replies[1:]
+			if replies[0].Result == wire.Refused {
+				c.refuseMessage(m, m.Topic, c.refusalOf(m, &replies[0]))
+			}
+			replies = replies[1:]
 		}
 		c.acknowledge(m)
 	}
@@ -298,8 +308,6 @@ func (c *Conn) stored(cmd *command, replies []wire.Reply) {
 
 func (c *Conn) refusalOf(m *message, reply *wire.Reply) *mqtt.Error {
 	switch {
-	case reply.Result != wire.Refused:
-		return nil
 	case reply.Offset == wire.RefusedForbidden:
 		return c.forbidden(m.Topic)
 	case reply.Offset == wire.RefusedMQTTRetained:
@@ -323,7 +331,6 @@ func (c *Conn) acknowledge(m *message) {
 		return
 	case m.refusal != nil:
 		c.refusedSome = c.refusedSome || m.qos == 2
-		c.note("refused a message", m.refusal)
 	case m.qos == 2:
 		c.held = append(c.held, m.held())
 	}

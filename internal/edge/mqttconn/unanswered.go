@@ -1,6 +1,7 @@
 package mqttconn
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -53,10 +54,7 @@ func (c *Conn) leaveUnanswered(m *message) {
 	if m.refusal.Reason == mqtt.OverQuota && !slices.Contains(c.refusedTopics, m.topic) {
 		c.refusedTopics = append(c.refusedTopics[max(0, len(c.refusedTopics)+1-maxRefusedTopics):], m.topic)
 	}
-	if c.refusesAt == 0 {
-		c.refusesAt = c.now + refusalDelay
-		c.note("refused a message", m.refusal)
-	}
+	c.refusesAt = cmp.Or(c.refusesAt, c.now+refusalDelay)
 }
 
 // complete sends a PUBACK or a PUBCOMP, or holds it back.

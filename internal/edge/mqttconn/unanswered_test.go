@@ -1,6 +1,7 @@
 package mqttconn
 
 import (
+	"slices"
 	"testing"
 
 	"corvale.example/harrowgate/internal/lab/mqttclient"
@@ -75,5 +76,29 @@ func TestInMQTT311TheLastAcknowledgementOfABurstPassesNoRefusalOnAnotherTopic(t 
 		r.send(r.Publish(nil, 1, 4, "own/c", nil))
 		r.commit()
 		r.expect("puback 3")
+	}
+}
+
+// One program waits for each acknowledgement before it sends more, and another takes its last for all. Both send these packets.
+func TestInMQTT311ALoneMessagePassesARefusalOnlyOnAnotherTopic(t *testing.T) {
+	for topic, want := range map[string]string{"own/t": "", "own/other": "puback 2"} {
+		r := connectedRig(t, mqtt.V311, wire.MQTTSession{})
+		r.send(mqttclient.MarkRepeat(r.badMessage(1)), r.Publish(nil, 1, 2, topic, nil))
+		r.commit()
+		r.expect(want)
+	}
+}
+
+// A program can overlook a refusal in that version, so the operator must not.
+func TestInMQTT311EachRefusedMessageIsNotedOnce(t *testing.T) {
+	r := connectedRig(t, mqtt.V311, wire.MQTTSession{})
+	r.send(mqttclient.MarkRepeat(r.badMessage(1)), r.Publish(nil, 1, 2, "forbidden", nil), r.Publish(nil, 1, 3, "own/new", nil), r.Publish(nil, 0, 0, "own/newer", nil), r.Publish(nil, 0, 0, "other", nil))
+	r.answer(&wire.Answer{Result: wire.OK, Replies: []wire.Reply{{Result: wire.Refused}, {Result: wire.Refused}}})
+	var topics []string
+	for _, note := range r.notes {
+		topics = append(topics, note.Topic)
+	}
+	if want := []string{"own/t", "forbidden", "other", "own/new", "own/newer"}; !slices.Equal(topics, want) {
+		t.Errorf("the notes are of %q, and not of %q", topics, want)
 	}
 }
