@@ -11,3 +11,5 @@
 **Test.** `TestAPrimaryThatIsHinderedAgainAndAgainStillResignsInTime` in `internal/lab/sim/hindrance_test.go`.
 
 **Cost.** A primary that is cut off down to a bare quorum now always resigns if its network needs over 20 s for an entry.
+
+**Since then** that wait has gone: [paths are judged by what they deliver](../half-working-paths.md).

@@ -4,3 +4,6 @@ package segment
 
 // Narrow is the segment that fits such a packet, beside the headers of IPv6 and TCP.
 const Narrow = 1280 - 40 - 20
+
+// ethernet is the segment that fills an ordinary packet, beside the headers of IPv4 and TCP.
+const ethernet = 1500 - 20 - 20

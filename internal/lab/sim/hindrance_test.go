@@ -52,6 +52,78 @@ func TestAPrimaryWhoseBareQuorumStoresNothingIsReplaced(t *testing.T) {
 	}
 }
 
+// sites are the places in a cast of the replicas of three sites. The primary is in the first.
+var sites = [][]int{{0, 1}, {2, 3}, {4}}
+
+// betweenSites has a fault apply from the first site to the others, or the other way, or both.
+func betweenSites(cast []*machine, direction string, apply func(from, to int)) {
+	for _, near := range cast[:2] {
+		for _, far := range cast[2:] {
+			if direction != "in" {
+				apply(near.index, far.index)
+			}
+			if direction != "out" {
+				apply(far.index, near.index)
+			}
+		}
+	}
+}
+
+// Both replicas of the site hold entries that the others lack, so theirs are the newest logs.
+func TestASiteThatLosesLargePacketsLeadsNoMoreUntilItIsMended(t *testing.T) {
+	t.Parallel()
+	for _, direction := range []string{"in", "out", "both"} {
+		t.Run(direction, func(t *testing.T) {
+			script(t, tempoPlan(), func(w *World, cast []*machine) {
+				var lost [vsr.MaxReplicas][vsr.MaxReplicas]bool
+				w.longestGap(time.Second)
+				betweenSites(cast, direction, func(from, to int) { lost[from][to] = true })
+				w.network.intercept = func(from, to int, m vsr.Message) bool { return lost[from][to] && m.Channel() != vsr.ChannelControl }
+				gap := w.longestGap(3 * time.Second)
+				w.expect(gap < 1500*ms, fmt.Sprintf("writes went on, but none was answered for %v", gap))
+				heir := w.primary()
+				view := heir.node.Status().View
+				w.expect(heir != cast[0] && heir != cast[1], "a replica of another site led")
+				w.expect(heir.node.Status().Health.Margin == 0, "the margin showed the fault")
+				w.expect(heir.node.Handover(cast[1].index) != nil, "a replica of that site was no heir")
+				w.longestGap(15 * time.Second)
+				w.expect(w.primary().node.Status().View == view, "the view stayed")
+
+				w.network.intercept = nil
+				w.runFor(3 * time.Second)
+				heir.run(func() { _ = heir.node.Handover(cast[1].index) })
+				w.until("a replica of the mended site led", cast[1].leads)
+			})
+		})
+	}
+}
+
+// A connection needs both directions, so in a ring of one-way cuts no two sites have one.
+func TestWritesResumeOnceOneLinkOfARingOfCutsIsMended(t *testing.T) {
+	t.Parallel()
+	for mended := range sites {
+		script(t, tempoPlan(), func(w *World, cast []*machine) {
+			cut := func(site int, on bool) {
+				for _, a := range sites[site] {
+					for _, b := range sites[(site+1)%len(sites)] {
+						w.network.cut[cast[a].index][cast[b].index], w.network.cut[cast[b].index][cast[a].index] = on, on
+					}
+				}
+			}
+			for site := range sites {
+				cut(site, true)
+			}
+			w.runFor(10 * time.Second)
+			cut(mended, false)
+			began := w.now
+			w.until("a replica led", func() bool { return w.primary() != nil && w.primary().leads() })
+			w.expect(w.now-began < time.Second, fmt.Sprintf("that took under a second, not %v", w.now-began))
+			w.put()
+			w.isolate()
+		})
+	}
+}
+
 func TestAPrimaryStaysIfNoOtherCouldHaveABetterQuorum(t *testing.T) {
 	t.Parallel()
 	script(t, tempoPlan(), func(w *World, cast []*machine) {
@@ -94,7 +166,7 @@ func TestThreeReplicasGoOnThoughOnePathAmongThemLosesEntries(t *testing.T) {
 			w.runFor(time.Second)
 			w.starveOfEntries(cast[0], cast[starved])
 			gap := w.longestGap(10 * time.Second)
-			w.expect(gap < 5*time.Second, fmt.Sprintf("writes went on, but none was answered for %v", gap))
+			w.expect(gap < 3*time.Second, fmt.Sprintf("writes went on, but none was answered for %v", gap))
 			w.network.intercept = nil
 		})
 	}
@@ -117,15 +189,17 @@ func TestAPrimaryThatIsHinderedAgainAndAgainStillResignsInTime(t *testing.T) {
 			w.starveOfEntries(cast[0], cast[3], cast[4])
 			began, write := w.now, w.devices[0].write(topics[0])
 			for !write.told {
-				w.expect(w.now-began < 25*time.Second, fmt.Sprint("a write was answered in time in round ", round))
+				w.expect(w.now-began < 3*time.Second, fmt.Sprint("a write was answered in time in round ", round))
 				w.runFor(100 * ms)
 			}
 			cut(false)
 			w.network.intercept = nil
 			w.runFor(2 * time.Second)
 			heir := w.primary()
-			heir.run(func() { _ = heir.node.Handover(p) })
-			w.until("it led again", cast[0].leads)
+			w.until("it led again", func() bool {
+				heir.run(func() { _ = heir.node.Handover(p) }) // it is refused while the paths are in doubt
+				return cast[0].leads()
+			})
 		}
 	})
 }

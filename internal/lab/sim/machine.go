@@ -276,6 +276,10 @@ func (m *machine) Send(to int, message vsr.Message) {
 		w.network.intercept != nil && w.network.intercept(m.index, to, message) {
 		return
 	}
+	if _, ok := message.(*vsr.Probe); ok {
+		m.sendProbe(to, message)
+		return
+	}
 	version := uint8(min(m.format, m.peers()[to].format))
 	if version < vsr.MessageVersion || w.chance(0.05) {
 		var err error

@@ -44,6 +44,21 @@ func (n *network) queue(now time.Duration, from, to int, m vsr.Message) (wait ti
 	return max(pass(&n.out[from], n.narrow[from]), pass(&n.in[to], n.narrow[to])), true
 }
 
+// sendProbe delivers a probe behind all that waits for a narrow link. The weather, which loses single messages, leaves it alone.
+func (m *machine) sendProbe(to int, probe vsr.Message) {
+	w := m.w
+	if wait, room := w.network.queue(w.now, m.index, to, probe); room {
+		w.self.after(wait+max(w.network.far[m.index], w.network.far[to]), func() {
+			peer := m.find(to)
+			peer.run(func() {
+				if !peer.refuses(m) {
+					peer.node.Step(m.index, probe)
+				}
+			})
+		})
+	}
+}
+
 // starve lets a process run for only a tenth of the time, for a while.
 func (w *World) starve(p *process, d time.Duration) {
 	for at := time.Duration(0); at < d; at += 100 * ms {

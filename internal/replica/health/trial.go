@@ -41,6 +41,7 @@ const (
 const (
 	Queued    = "writes queued for it"
 	Congested = "its link is full, and a backup's is not"
+	Hindered  = "its entries do not reach a quorum's disks, and a backup's would"
 	Unlinked  = "no edge reaches it"
 	Full      = "its disk is nearly full"
 	Starved   = "it is kept from running for much of the time"
@@ -84,7 +85,7 @@ func (m *Monitor) measure(work int64) float64 {
 // considerGivingWay begins a handover, if there is a reason for one.
 func (m *Monitor) considerGivingWay(r *vsr.Replica) {
 	heir, cause := m.chooseHeir()
-	if heir < 0 || m.settling() && cause != Stalled && cause != Unlinked {
+	if heir < 0 || m.settling() && cause != Stalled && cause != Unlinked && cause != Hindered {
 		return
 	}
 	// A trial that follows another is to learn about its heir, so that very one must lead.
@@ -236,6 +237,8 @@ func (m *Monitor) fitterBackup() (heir int, cause string) {
 	lasting := m.term.troubled.lasted(lastingTrouble)
 	free := func(p *replica) bool { return p.sound() && (lasting || m.now >= p.ailingTo) }
 	switch {
+	case own.Outreached:
+		cause, need, free = Hindered, 1, func(p *replica) bool { return p.Live && p.Member }
 	case m.anyLive(func(p *replica) bool { return p.reach() > own.reach() && (!own.linked || p.inStep() && p.Able) }):
 		// Even a full one answers repeats.
 		cause, need, free = Unlinked, 1, func(p *replica) bool { return p.reach() > own.reach() && p.inStep() }
@@ -255,7 +258,7 @@ func (m *Monitor) fitterBackup() (heir int, cause string) {
 	for _, i := range m.order {
 		if p := &m.replicas[i]; i != m.self && free(p) {
 			need--
-			if heir < 0 && (m.candidate(i) || (cause == Unlinked || cause == Stalled) && p.Able) {
+			if heir < 0 && (m.candidate(i) || (cause == Unlinked || cause == Stalled || cause == Hindered) && p.Able) {
 				heir = i
 			}
 		}

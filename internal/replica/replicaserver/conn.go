@@ -37,6 +37,7 @@ type conn struct {
 	// Between replicas.
 	process uint64       // at the other end, or 0 if it names none
 	pulses  atomic.Int64 // received
+	segment int          // the most bytes that one of its packets carries
 }
 
 // secure runs the handshake on raw; side is tls.Client or tls.Server. It closes

@@ -9,6 +9,8 @@ import (
 	"io"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/acked"
+	"corvale.example/harrowgate/internal/base/segment"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -72,6 +74,7 @@ func (s *server) dial(ctx context.Context, r *route, address string, config *tls
 	if err != nil {
 		return err
 	}
+	acked.LimitStalls(raw, s.routePatience())
 	c, err := secure(ctx, raw, tls.Client, config)
 	if err != nil {
 		return err
@@ -83,6 +86,7 @@ func (s *server) dial(ctx context.Context, r *route, address string, config *tls
 		if err := errors.Join(c.send([]byte{peerVersion, r.number}), s.tradeProcesses(c), s.tellRevocations(c, r), s.tradeBooks(c)); err != nil {
 			return err
 		}
+		c.segment = segment.Size(raw)
 		out := newSendQueue(c, r.queue())
 		r.out.Store(out)
 		defer r.out.Store(nil)
@@ -93,9 +97,15 @@ func (s *server) dial(ctx context.Context, r *route, address string, config *tls
 	})
 }
 
+// routePatience is how long a connection may bring no pulse, or leave its bytes unacknowledged, before it is
+// replaced. It is longer than the failure timeout, since the peer takes a closed connection for a failure.
+func (s *server) routePatience() time.Duration {
+	return max(pulseTimeout, s.config.Silence()+pulsePeriod)
+}
+
 func (s *server) awaitPulses(c *conn, r *route) error {
 	pulse := make([]byte, pulseSize)
-	wait := max(pulseTimeout, s.config.Silence()+pulsePeriod) // the peer takes a closed connection for a failure
+	wait := s.routePatience()
 	for {
 		if err := c.socket.SetReadDeadline(time.Now().Add(wait)); err != nil {
 			return err
@@ -225,7 +235,7 @@ func (s *server) receive(c *conn, r *route) error {
 		}
 	}
 	var arriving func(start []byte)
-	if r.channel == vsr.ChannelBulk {
+	if r.channel != vsr.ChannelControl {
 		arriving = func(start []byte) { s.enter(func() { s.node.Arriving(r.peer, start) }) }
 	}
 	for {

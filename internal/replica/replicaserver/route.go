@@ -89,6 +89,9 @@ func (o *sendQueue) waiting() int {
 	return o.bytes
 }
 
+// padding fills a jumbo frame. Only a loopback has larger packets.
+var padding [9000]byte
+
 // Send implements [vsr.Host].
 func (s *server) Send(to int, m vsr.Message) {
 	parts := vsr.Encode(m, vsr.MessageVersion)
@@ -96,7 +99,9 @@ func (s *server) Send(to int, m vsr.Message) {
 	if out == nil {
 		return
 	}
-	if out.conn.speaks < wire.LatestFormat {
+	if _, ok := m.(*vsr.Probe); ok {
+		parts = vsr.Encode(&vsr.Probe{Padding: padding[:min(len(padding), out.conn.segment)]}, uint8(out.conn.speaks))
+	} else if out.conn.speaks < wire.LatestFormat {
 		parts = vsr.Encode(m, uint8(out.conn.speaks))
 	}
 	length := binary.LittleEndian.AppendUint32(nil, uint32(totalSize(parts)))

@@ -3,7 +3,7 @@ package vsr
 // answerFields is more than an answer to a window has before its entries or data.
 const answerFields = 512
 
-// Arriving says that more has come of a peer's message on ChannelBulk, which begins with these bytes
+// Arriving says that more has come of a peer's message, which begins with these bytes
 // and is not yet whole. On a slow link an answer may take any time, and asking again would only delay it.
 func (r *Replica) Arriving(from int, start []byte) {
 	if !r.enter() {
@@ -11,6 +11,8 @@ func (r *Replica) Arriving(from int, start []byte) {
 	}
 	m, _, _ := decodeFields(start[:min(len(start), answerFields)]) // Decode will report any error
 	switch m := m.(type) {
+	case *Prepare, *Outline:
+		r.paths.deliver(from, r.now)
 	case *Fetched:
 		if m.Repair {
 			r.repair.window.advance(r, from, uint64(m.From), true)

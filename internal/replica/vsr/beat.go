@@ -67,7 +67,7 @@ func (r *Replica) watchClock() {
 			r.backup.patience = min(r.now+r.silence(), r.backup.patience+gap)
 		}
 		r.primary.quorate = min(r.now, r.primary.quorate+gap)
-		r.primary.worked = min(r.now, r.primary.worked+gap)
+		r.paths.forgive(gap, r.now)
 	}
 	r.pulse.ticked = r.now
 }
@@ -106,7 +106,7 @@ func (r *Replica) beat() {
 		Head: r.offeredHead(), Acked: min(r.ackable(), r.backup.acked), Commit: r.commit, Checkpoint: r.saver.current,
 		Keep: r.meta.Keep, DigestOp: mark.op, Digest: mark.digest, Roster: r.logRoster(),
 		Far: r.backup.far, Stalled: r.diskStalled(), Roomless: r.roomless(), Done: r.done(), Asks: p.asks, Saving: !r.viewSaved(),
-		Proved: !r.member() && r.proved(),
+		Proved: !r.member() && r.proved(), Probes: true, Unhindered: !r.hindered(), Doubts: r.paths.doubts(r.now),
 	}
 	if first, _, lacks := r.holeFrom(r.keep()); lacks {
 		m.LacksOld = first <= m.Checkpoint
@@ -119,7 +119,7 @@ func (r *Replica) beat() {
 		m.Follows = heard.Seq
 	}
 	for i := range r.cfg.Replicas {
-		if r.live(i) {
+		if r.live(i) && !r.paths.from[i].stalled {
 			m.Hears |= 1 << i
 		}
 	}

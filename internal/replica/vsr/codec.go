@@ -134,6 +134,7 @@ var makers = [...]func() Message{
 	11: func() Message { return new(FetchedChunk) },
 	12: func() Message { return new(Outline) },
 	13: func() Message { return new(Lacks) },
+	14: func() Message { return new(Probe) },
 }
 
 func (*Beat) kind() byte         { return 1 }
@@ -149,6 +150,7 @@ func (*FetchChunk) kind() byte   { return 10 }
 func (*FetchedChunk) kind() byte { return 11 }
 func (*Outline) kind() byte      { return 12 }
 func (*Lacks) kind() byte        { return 13 }
+func (*Probe) kind() byte        { return 14 }
 
 func (m *Beat) fields(c *codec) {
 	number(c, &m.Boot)
@@ -179,6 +181,10 @@ func (m *Beat) fields(c *codec) {
 	c.flags(&m.Note.Unchecked, &m.LacksOld, &m.LacksNew)
 	number(c, &m.Note.LinkQueue)
 	number(c, &m.Note.Applying)
+	if c.version >= 7 {
+		c.flags(&m.Probes, &m.Unhindered)
+		number(c, &m.Doubts)
+	}
 }
 
 func (m *Invite) fields(c *codec) {
@@ -203,6 +209,8 @@ func (m *Vote) fields(c *codec) {
 }
 
 func (m *TakeOver) fields(c *codec) { number(c, &m.View) }
+
+func (m *Probe) fields(c *codec) { c.rest(&m.Padding) }
 
 func (m *Rejoin) fields(c *codec) {
 	number(c, &m.Boot)

@@ -48,11 +48,16 @@ func newerSamples() []Message {
 	}
 }
 
+// samplesOf7 have what version 7 adds.
+func samplesOf7() []Message {
+	return []Message{&Beat{Boot: 1, Probes: true, Doubts: 5}, &Beat{Boot: 1, Unhindered: true}, &Probe{Padding: []byte{0, 0}}}
+}
+
 func flat(m Message) []byte { return bytes.Join(Encode(m, MessageVersion), nil) }
 
 // Version 6 is what release 0.6.0 speaks.
 func TestMessagesKeepTheirBytes(t *testing.T) {
-	for version, messages := range map[uint8][]Message{6: append(samples(), newerSamples()...)} {
+	for version, messages := range map[uint8][]Message{6: append(samples(), newerSamples()...), 7: samplesOf7()} {
 		var got strings.Builder
 		for _, m := range messages {
 			b := bytes.Join(Encode(m, version), nil)

@@ -30,7 +30,7 @@ type election struct {
 // able reports whether the replica could lead without delay.
 func (r *Replica) able() bool {
 	return r.now >= max(r.election.shyUntil, r.asideUntil) && !r.diskStalled() && !r.keepsUnreadable() && !r.transfer.active &&
-		!r.applier.loading && r.applier.started >= r.log.base.Op
+		!r.applier.loading && r.applier.started >= r.log.base.Op && !r.outreached()
 }
 
 // electorate returns how many replicas, this one included, are members that

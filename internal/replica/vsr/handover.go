@@ -108,7 +108,10 @@ func (r *Replica) readyToLead(i int) bool {
 	return r.isLiveMember(i) && p.Able && p.View == r.meta.View
 }
 
-func (r *Replica) othersCanElect() bool { return r.count(r.readyToLead) >= r.cfg.quorum() }
+// othersCanElect also goes by the word of a peer that reaches a quorum, of which this replica may hear only a part.
+func (r *Replica) othersCanElect() bool {
+	return r.count(r.readyToLead) >= r.cfg.quorum() || r.outreached()
+}
 
 // count returns of how many replicas something is true.
 func (r *Replica) count(is func(i int) bool) (n int) {
@@ -138,25 +141,12 @@ func (r *Replica) handOver() {
 	switch {
 	case h.firm && (stuck || r.now-h.began >= handoverTimeouts*(r.timeout()+r.commitTime())) && r.othersCanElect():
 		r.abdicate()
-	case stuck && h.firm && r.InFlight() > 0 && r.holderOfLog(h.index) >= 0:
-		// Nothing commits, and it may be this primary's path to the heir that fails.
-		*h = heir{chosen: true, index: r.holderOfLog(h.index), began: r.now, moved: r.now}
 	case stuck:
 		h.chosen = false
 	case !h.told && acked == r.log.head().Op:
 		h.told = true
 		r.host.Send(h.index, &TakeOver{View: r.meta.View})
 	}
-}
-
-// holderOfLog returns a backup that is ready to lead and holds the whole log, or -1. It passes over except.
-func (r *Replica) holderOfLog(except int) int {
-	for i := range r.cfg.Replicas {
-		if i != except && r.readyToLead(i) && r.primary.acked[i] == r.log.head().Op {
-			return i
-		}
-	}
-	return -1
 }
 
 func (r *Replica) onTakeOver(m *TakeOver) {

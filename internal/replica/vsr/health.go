@@ -61,9 +61,11 @@ type Sight struct {
 	Done     Op   // it has synced and applied the log through here
 	Unsynced Op   // how many entries wait for its disk
 	Hears    uint64
-	Trip     time.Duration // of a message there and back
-	Trips    Trips
-	Note     Note
+	// Outreached is set only in its sight of itself: it is hindered, and a peer that could lead is not.
+	Outreached bool
+	Trip       time.Duration // of a message there and back
+	Trips      Trips
+	Note       Note
 }
 
 // Trips sums up all the round trips of beats to a peer, with the time that they waited in queues.
@@ -78,6 +80,7 @@ func (r *Replica) Sight(i int) Sight {
 		return Sight{
 			Live: true, Member: r.member(), Leading: r.mode == leading, Governed: !r.complaining(), Able: r.able(),
 			Stalled: r.diskStalled(), Roomless: r.roomless(), Head: r.log.head().Op, Done: r.done(), Unsynced: r.log.head().Op - r.writer.synced,
+			Outreached: r.outreached(),
 		}
 	}
 	p := &r.peers[i]

@@ -57,7 +57,7 @@ type Beat struct {
 	Roster     Roster // of its log
 
 	Done  Op     // it has synced and applied the log through here
-	Hears uint64 // bit i: it hears replica i
+	Hears uint64 // bit i: it hears replica i, and the path for that one's entries has not stalled
 	// Transit is how long a primary's entries have lately taken to commit. None is late sooner.
 	Transit time.Duration
 	Note    Note
@@ -68,6 +68,11 @@ type Beat struct {
 	Sent      time.Duration // by its own clock
 	// Echoes has the Sent of each replica's last beat, plus the time since that arrived.
 	Echoes [MaxReplicas]time.Duration
+
+	// These are sent from version 7 on. See paths.go.
+	Probes     bool   // it sends and takes Probes
+	Unhindered bool   // a quorum would store its entries without delay
+	Doubts     uint64 // bit i: the path from replica i has lately stalled
 }
 
 // An Invite asks for votes that make the sender the primary of View. It names
@@ -119,6 +124,12 @@ type Prepare struct {
 
 // Channel returns ChannelLog.
 func (*Prepare) Channel() Channel { return ChannelLog }
+
+// A Probe shows that the path for entries delivers. The host pads it, so that it needs one of the path's largest packets.
+type Probe struct{ Padding []byte }
+
+// Channel returns ChannelLog.
+func (*Probe) Channel() Channel { return ChannelLog }
 
 // An Ack says that the sender has synced the log of View's primary through Op.
 type Ack struct {

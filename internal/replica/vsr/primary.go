@@ -34,8 +34,6 @@ type primary struct {
 	holdsTime bool
 	leap      time.Duration // see LeapTime
 	quorate   time.Duration // when a quorum was last in touch
-	stored    Op            // by a quorum,
-	worked    time.Duration // and when that last rose, or nothing hindered it
 	transit   time.Duration // Beat.Transit
 	quickest  time.Duration // from a proposal to its commit
 
@@ -50,7 +48,7 @@ func (r *Replica) openView(invite *Invite) {
 	r.dropUncommitted(r.election.votes[:])
 	opening := Stamp{r.meta.View, r.log.head().Op + 1}
 	r.mode, r.election = leading, election{}
-	r.primary = primary{opening: opening.Op, roster: r.logRoster(), stamped: r.now, quorate: r.now, worked: r.now}
+	r.primary = primary{opening: opening.Op, roster: r.logRoster(), stamped: r.now, quorate: r.now}
 	r.counts.ViewsOpened++
 	var numbers int
 	var unsure wire.Commit

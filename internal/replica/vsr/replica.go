@@ -48,10 +48,9 @@ type Replica struct {
 	leave        Runs // from StartWithout
 
 	// vouched is the last entry that this process has acknowledged or committed, in a view whose opening it held.
-	vouched   Stamp
-	dropped   wire.Commit // the highest number of the entries that it has dropped for a deadline
-	overrun   overrun
-	hindrance hindrance
+	vouched Stamp
+	dropped wire.Commit // the highest number of the entries that it has dropped for a deadline
+	overrun overrun
 
 	succession succession
 
@@ -60,6 +59,7 @@ type Replica struct {
 	roster Roster // of the committed log, as far as this run has seen it
 
 	peers      [MaxReplicas]peer
+	paths      paths
 	entryBytes int64 // about the size of recent entries
 
 	asideUntil time.Duration // see StepAside
@@ -127,7 +127,7 @@ func (r *Replica) Tick() {
 	if r.enter() {
 		r.watchClock()
 		r.watchQuorum()
-		r.watchWork()
+		r.watchPaths()
 		r.watchCandidacy()
 		r.mendHistory()
 		r.scrub()
@@ -143,7 +143,12 @@ func (r *Replica) Step(from int, m Message) {
 	if from < 0 || from == r.cfg.Index || !r.enter() || !r.Knows(from) {
 		return
 	}
+	if m.Channel() == ChannelLog {
+		r.paths.deliver(from, r.now)
+	}
 	switch m := m.(type) {
+	case *Probe:
+		return // the next tick judges it
 	case *Beat:
 		r.onBeat(from, m)
 	case *Invite:

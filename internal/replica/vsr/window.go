@@ -147,8 +147,9 @@ func (w *window[T]) holds(r *Replica, want *want, peer int, from uint64) bool {
 // source returns the peer to ask for a piece, or -1 if that must wait.
 func (w *window[T]) source(r *Replica, want *want, from uint64) int {
 	mine := w.askedOf()
-	choice := r.count(func(i int) bool { return !w.slow[i] && w.holds(r, want, i, from) }) > 0
-	holds := func(i int) bool { return w.holds(r, want, i, from) && (!choice || !w.slow[i]) }
+	prompt := func(i int) bool { return !w.slow[i] && !r.paths.from[i].stalled }
+	choice := r.count(func(i int) bool { return prompt(i) && w.holds(r, want, i, from) }) > 0
+	holds := func(i int) bool { return w.holds(r, want, i, from) && (!choice || prompt(i)) }
 	idle := func(i int) bool { return mine[i] < Streams && (!want.background || r.health.Affords(i)) }
 	best := balance.Pick(r.cfg.Replicas, 0, func(i int) (balance.Load, int, bool) { return r.health.Load(i), 0, holds(i) })
 	switch {

@@ -1,0 +1,63 @@
+# Paths between replicas that half work
+
+## The problem
+
+Beats are small, and have a connection of their own. Where one site's link lost large packets, beats and votes passed and entries did not.
+The site's two replicas held the newest logs, so they [won every election in turn](bugs/a-site-that-lost-large-packets-stopped-all-writes.md). A clean cut of that site cost 0.15 s.
+
+Two special cases covered parts of this kind. A primary resigned if its quorum stored nothing while it was also cut off from a voter, and a stuck handover turned to a backup that held the whole log.
+
+## The choice
+
+One rule, in `vsr/paths.go`, replaces both. [Health](../docs/internals/health.md) states it. Each replica judges the path from each peer by what arrives on the connections for entries,
+where full-size probes keep it from being idle. A replica that could not get an entry stored by a quorum is *hindered*, and does not lead while another is not.
+
+- The rule compares. Where all are hindered, as in an overload or when most disks stall, nothing changes.
+- It changes only who stands first and who hands over. The Spin model lets any replica stand at any time, so it needed no change.
+- A path with a replica of 0.6.0 is judged by its beats alone, since that version takes no probes.
+- A connection whose bytes go unacknowledged is replaced, by `TCP_USER_TIMEOUT`. Before, writes resumed up to 13 s after the link was mended, as TCP's waits had doubled.
+
+| option | why or why not |
+|---|---|
+| A primary that commits nothing stands aside for a growing time, with the backups that hold its entries | It learns only by stalling writes, and stalls them again whenever that time ends. It misses loss towards the primary, which then has no entries in flight. Not built. |
+| Cut a peer off altogether once one of its connections stalls | A lossy link that the quorum needs would carry nothing. Not built. |
+| Dial again with small segments | It would hide a wrong MTU, and do nothing for other loss. Not built. |
+| Lower TCP's least wait of 200 ms, so that a lost beat is repeated within the failure timeout | Only recent kernels let a socket do that. Not built. |
+| Probes, and a path has stalled after 0.6 s without one | Built. It ended the loss of large packets. At 20% loss the longest gap in writes was still 1.6 s, and at 40% outward the p99 was 1.9 s. |
+| **The same, and also after 150 ms without a beat** | Beats are seven times as frequent, so they find loss sooner. See below. |
+| Doubt a path for 1 s after a stall, doubling to 16 s | Built. After a lossy link was mended, `handover` was refused for all of its 10 s. Now 0.125 s, fourfold to 8 s. |
+
+## Measured
+
+Five replicas and three edges as processes, in network namespaces as three sites, with `nft` dropping packets. The primary starts in the site with the fault. One run of 12 to 20 s each, on a shared machine whose load was up to three times its cores.
+Times are in seconds.
+
+| packets of over 1,400 bytes are lost, at 300 writes/s | longest gap in writes, before | after |
+|---|---|---|
+| at the site, both ways | until it was mended | 0.7 |
+| outward | until it was mended | 0.7 |
+| inward | 0.1, but a p99 of 11.4 | 0.6, and a p99 of 0.6 |
+| at the primary's machine | 4.3 | 0.2 to 0.6 |
+
+| loss between that site's replicas and the others, at 1,500 writes/s | before: gap, p99, views | after |
+|---|---|---|
+| 10% | 0.2, 0.6, 3 | 0.3, 0.5, 4 |
+| 20% | 0.8, 0.8, 3 | 0.4, 0.5, 1 |
+| 30% | 0.2, 0.4, 1 | 0.3, 0.3, 1 |
+| 45% | 0.3, 0.3, 5 | 0.3, 0.3, 1 |
+| 60% | 0.1, 0.1, 1 | 0.3, 0.2, 2 |
+| 20% outward | 0.4, 0.8, 3 | 0.3, 0.4, 2 |
+| 40% outward | 0.3, 0.2, 1 | 0.3, 0.3, 2 |
+| 40% inward | 0.6, 0.5, 4 | 0.7, 1.3, 1 |
+
+We had expected random loss to stop writes too. It did not: a lost beat waits 200 ms for TCP, which already brings an election. The rule only keeps the lossy site from winning the next.
+
+A probe is one packet, 6.7 times a second. That adds 10 KB/s to each path, or 60 KB/s with jumbo frames.
+
+## What cannot be ridden out
+
+**A ring of one-way cuts.** Site A cannot send to B, B to C, nor C to A. TCP needs both directions, so no two sites have a connection, and no site has a quorum. That is three clean cuts, and no rule for elections can help.
+The three directions that remain do form a cycle, so a protocol that relayed datagrams round it could go on. It would need new ports, and its own encryption, repeats and congestion control, for a fault of all three links at once. We did not build it.
+Writes resume as soon as any one link is mended.
+
+**Heavy loss on a link that the quorum needs.** With one site's replicas dead, 10% loss between the other two sites left gaps of 1.5 to 1.9 s, and 25% stopped writes, before and after. A clean cut there stops them too.
