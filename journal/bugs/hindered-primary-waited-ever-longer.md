@@ -12,4 +12,4 @@
 
 **Cost.** A primary that is cut off down to a bare quorum now always resigns if its network needs over 20 s for an entry.
 
-**Since then** that wait has gone: [paths are judged by what they deliver](../half-working-paths.md).
+**Since then** that wait has gone: [paths are judged by what they deliver](../paths-between-replicas.md).

@@ -6,7 +6,7 @@
 
 **Cause.** The primary counted its quorum by beats. Two complaints elect nobody, and a stuck handover chose the same heir again.
 
-**Fix.** [Paths are now judged by what they deliver](../half-working-paths.md), which replaced the first fix. By that, a primary resigned when its quorum had stored nothing for 1.2 s or [longer](hindered-primary-waited-ever-longer.md), but only if it was also cut off from a replica that could vote.
+**Fix.** [Paths are now judged by what they deliver](../paths-between-replicas.md), which replaced the first fix. By that, a primary resigned when its quorum had stored nothing for 1.2 s or [longer](hindered-primary-waited-ever-longer.md), but only if it was also cut off from a replica that could vote.
 
 **Test.** `TestAPrimaryWhoseBareQuorumStoresNothingIsReplaced` and its neighbours in `internal/lab/sim/hindrance_test.go`.
 
