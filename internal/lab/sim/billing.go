@@ -83,7 +83,10 @@ func (b *billing) work() {
 	})
 }
 
-func (b *billing) hire(d *account) *clerk {
+func (b *billing) hire(d *account) *clerk { return b.hireWith(d, func(*consumer.Config) {}) }
+
+// hireWith lets a story change the configuration that has been drawn.
+func (b *billing) hireWith(d *account, adjust func(*consumer.Config)) *clerk {
 	w := b.w
 	k := &clerk{mergeHost: mergeHost{proc: w.spawn()}, billing: b, account: d, started: w.now, slow: w.chance(0.5), taken: tally{}, confirmed: maps.Clone(d.confirmed)}
 	config := consumer.Config{
@@ -103,6 +106,7 @@ func (b *billing) hire(d *account) *clerk {
 	if d.newest != nil {
 		k.rivalled, d.newest.rivalled = true, true
 	}
+	adjust(&config)
 	k.start(k, config, d.cursor)
 	b.clerks, d.newest = append(b.clerks, k), k
 	k.proc.every(pick(w.rand, 20*ms, 150*ms, 500*ms), func() {

@@ -55,3 +55,14 @@ func TestAGroupThatWasDownGetsWhatWasDecidedMeanwhile(t *testing.T) {
 		first.until("the second had it from the third", func() bool { return c.unshared() == "" })
 	})
 }
+
+// Two operators who ask at once are parted by another rule, since neither has heard of the other.
+func TestAnEdgesIDIsNotGivenToALaterOperator(t *testing.T) {
+	t.Parallel()
+	inThreeGroups(t, func(c *cluster) {
+		for range 5 { // there are four ids
+			c.addEdges()
+			c.first().runFor(200 * ms)
+		}
+	})
+}

@@ -31,6 +31,7 @@ type follower struct {
 	highest  wire.Commit   // position, ever
 	deleting bool          // it has asked to delete its named position, and has no answer
 	robbed   bool          // a twin has deleted that position, and it may yet be told so
+	deleted  wire.Commit   // where the log last deleted that position
 	unplaced bool          // the position has been deleted, and not yet made anew
 	outrun   bool          // it has been truncated, and has taken no batch since
 	exposed  wire.Commit   // through here its records have been without that position's protection
@@ -141,7 +142,7 @@ func (f *follower) lostPosition(e vsr.Entry) {
 	if !f.deleting && (f.twin == nil || !f.twin.deleting) {
 		f.w.failf("op %d deleted the position of %s, which had been made after its delete was answered", e.Op, f.identity.Name)
 	}
-	f.robbed, f.unplaced = f.robbed || !f.deleting, true
+	f.robbed, f.unplaced, f.deleted = f.robbed || !f.deleting, true, e.First()
 }
 
 // deletedLate reports whether err tells of the delete of a twin that lived in this run.

@@ -36,6 +36,7 @@ func (o *oracle) learn(e vsr.Entry, answers []byte) map[*credential]bool {
 		case cred == nil:
 			o.learnMQTT(e, &cmd, frame)
 			o.learnHolder(e, &cmd, frame)
+			o.checkAdvance(e, &cmd, frame)
 		case cmd.Kind == wire.KindClose && closing.Decode(cmd.Body) == nil:
 			gaveUp[cred] = gaveUp[cred] || cred.live != nil && cred.live.number == closing.Session
 			if cred.owed != nil && cred.owed.number == closing.Session {

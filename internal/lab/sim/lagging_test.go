@@ -10,43 +10,29 @@ import (
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
-// A connection's first read waits for a current replica, so each connection here has read before the share is taken.
-// There are enough of them that every backup is asked.
 func TestABackupThatMissedATakeoverDoesNotFenceTheNewWorker(t *testing.T) {
 	t.Parallel()
-	script(t, calmPlan(), func(w *World, cast []*machine) {
-		c, side := w.addCrew(2), w.edges[0].reads
-		old := c.hire(0)
-		c.hire(1)
-		w.until("the crew had read everything", func() bool { return c.lacking() == "" })
-		w.runFor(time.Second)
-		clients := make([]*reads.Client, 2*w.plan.Replicas)
-		readers := make([]bareReader, len(clients))
-		for i := range clients {
-			readers[i].side = side
-			clients[i] = side.newClient(&readers[i], false)
-		}
-		readAs := func(k *worker, id uint64) {
-			for _, client := range clients {
-				fetch := wire.Fetch{ID: id, After: w.oracle.lastRecord(), Prefix: []byte(crewPrefix), Claim: k.claim}
-				fetch.Reader = wire.ReaderOf(wire.KeyOf(crewName))
-				side.core.Ask(side.proc.Now(), client, &reads.Request{Fetch: fetch})
+	for behind := 1; behind < 5; behind++ {
+		script(t, calmPlan(), func(w *World, cast []*machine) {
+			c := w.addCrew(2)
+			old := c.hire(0)
+			c.hire(1)
+			w.until("the crew had read everything", func() bool { return c.lacking() == "" })
+			w.runFor(time.Second)
+			read := w.readEverywhere()
+			readAs := func(k *worker) {
+				read(wire.Fetch{After: w.oracle.lastRecord(), Prefix: []byte(crewPrefix), Claim: k.claim, Reader: wire.ReaderOf(wire.KeyOf(crewName))})
 			}
-			for i := range readers {
-				last := &readers[i].last
-				w.until("a read was answered", func() bool { return last.ID == id })
-				w.expect(last.Result == wire.OK, fmt.Sprintf("the share's holder was served, not told %v", last.Result))
-			}
-		}
-		readAs(old, 1)
+			readAs(old)
 
-		w.isolate(cast[4].index)
-		old.stop()
-		successor := c.hire(0)
-		w.until("the share was taken over", func() bool { return w.oracle.crewHolders[0] == successor })
-		readAs(successor, 2)
-		w.isolate()
-	})
+			w.isolate(cast[behind].index)
+			old.stop()
+			successor := c.hire(0)
+			w.until("the share was taken over", func() bool { return w.oracle.crewHolders[0] == successor })
+			readAs(successor)
+			w.isolate()
+		})
+	}
 }
 
 // It lacks fewer bytes than a pipeline holds, so only the age of what it lacks says that it is far behind.
@@ -112,4 +98,74 @@ func TestOneOfTwoLaggardsOnAFairLinkReturnsFirst(t *testing.T) {
 		w.until("both were", func() bool { return cast[0].node.Status().Health.Margin == 2 })
 		w.network.intercept = nil
 	})
+}
+
+// The edge's last barrier is older than the reader's cursor, and no other can pass.
+func TestAReaderThatIsAheadOfAStrandedEdgeGoesOn(t *testing.T) {
+	t.Parallel()
+	p := calmPlan()
+	p.Edges = 2
+	script(t, p, func(w *World, cast []*machine) {
+		f := newFollower(w, 2) // which has no name
+		w.consumers, f.config.Replica, f.config.KeepAlive = append(w.consumers, f), 0, 500*ms
+		resumeAt := func(e *edgeHost) {
+			for f.dialled[0] = nil; f.dialled[0] != e; w.runFor(0) {
+				f.restart()
+			}
+		}
+		for _, e := range w.edges {
+			resumeAt(e)
+			w.runFor(time.Second)
+			w.put()
+			w.until("the reader had the record", func() bool { return f.lacking() == "" })
+		}
+		w.edges[0].strand(cast[4])
+		resumeAt(w.edges[0])
+		w.runFor(10 * time.Second)
+	})
+}
+
+// readEverywhere returns a function that reads on enough connections for every backup to be asked. Each has read before,
+// since a connection's first read waits for a current replica.
+func (w *World) readEverywhere() func(wire.Fetch) {
+	side, id := w.edges[0].reads, uint64(0)
+	clients, readers := make([]*reads.Client, 2*w.plan.Replicas), make([]bareReader, 2*w.plan.Replicas)
+	for i := range clients {
+		readers[i].side = side
+		clients[i] = side.newClient(&readers[i], false)
+	}
+	return func(fetch wire.Fetch) {
+		id++
+		fetch.ID = id
+		for _, client := range clients {
+			side.core.Ask(side.proc.Now(), client, &reads.Request{Fetch: fetch})
+		}
+		for i := range readers {
+			last := &readers[i].last
+			w.until("a read was answered", func() bool { return last.ID == id })
+			w.expect(last.Result == wire.OK, fmt.Sprintf("the reader was served, not told %v", last.Result))
+		}
+	}
+}
+
+func TestABackupThatMissedAHandoverDoesNotCallTheNewViewLost(t *testing.T) {
+	t.Parallel()
+	for behind := 2; behind < 5; behind++ {
+		script(t, calmPlan(), func(w *World, cast []*machine) {
+			w.runFor(time.Second)
+			read := w.readEverywhere()
+			readOn := func() {
+				fetch := wire.Fetch{Prefix: []byte("a/")}
+				fetch.SetPlace(w.oracle.reference.Views().Place(w.oracle.lastRecord()))
+				read(fetch)
+			}
+			readOn()
+			w.isolate(cast[behind].index)
+			cast[0].run(func() { _ = cast[0].node.Handover(cast[1].index) }) // The next line shows whether it worked.
+			w.until("another led", cast[1].leads)
+			w.put()
+			readOn()
+			w.isolate()
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -55,5 +56,39 @@ func TestAnMQTTGatewayWithANewFilterFreesTheDiskThatItsOldOneHasFilled(t *testin
 		c.publish()
 		w.heal()
 		w.self.every(100*ms, c.tick)
+	})
+}
+
+// A client may send its messages in any order, so a low tag alone does not make a repeat.
+func TestTaggedMQTTMessagesAreAllStoredInWhateverOrderTheyCome(t *testing.T) {
+	t.Parallel()
+	script(t, calmPlan(), func(w *World, _ []*machine) {
+		c := w.addMQTTClient()
+		c.qos, c.tags = 1, true
+		for range 3 {
+			c.publish()
+		}
+		slices.Reverse(c.outstanding)
+		c.link = w.dialMQTT(c)
+		w.until("all were acknowledged", func() bool { return len(c.outstanding) == 0 })
+	})
+}
+
+// A replica keeps an expired message until it needs the room, and leaves it to the edge to judge.
+func TestARetainedMessageIsNotSentAfterItsExpiry(t *testing.T) {
+	t.Parallel()
+	script(t, calmPlan(), func(w *World, _ []*machine) {
+		c := w.addMQTTClient()
+		c.qos, c.tags, c.retains = 1, true, true
+		c.publish()
+		c.messages[0].lasts = time.Second
+		c.link = w.dialMQTT(c)
+		w.until("it was acknowledged", func() bool { return len(c.outstanding) == 0 })
+		d := w.addDashboard()
+		for range 20 {
+			w.runFor(300 * ms)
+			d.closed()
+		}
+		w.expect(w.Paths["mqtt: retained message delivered"] > 0, "it was sent while it lasted")
 	})
 }

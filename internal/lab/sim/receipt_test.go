@@ -2,7 +2,9 @@ package sim
 
 import (
 	"testing"
+	"time"
 
+	"corvale.example/harrowgate/internal/gateway"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
 
@@ -29,4 +31,31 @@ func TestAGatewayLearnsFromItsOlderReceiptThatAWriteRan(t *testing.T) {
 	if got := w.Paths["write: known by receipt"]; got != 1 {
 		t.Errorf("%d writes were known by a receipt alone", got)
 	}
+}
+
+// Every answer is lost for several leases, while more gateways come and go than there are receipts.
+func TestAYieldedSessionsRepliesLastWhileItsGatewayKeepsAsking(t *testing.T) {
+	t.Parallel()
+	p := calmPlan()
+	p.Leasing, p.Limits.Sessions, p.Limits.Receipts, p.Limits.Lease = 0, 1, 8, 4*time.Second
+	script(t, p, func(w *World, _ []*machine) {
+		d := w.devices[1]
+		wr := w.loseAnswer(d)
+		for round := range 5 {
+			next := w.now + 3*time.Second
+			for i := range 12 {
+				other := w.addDevice(w.oracle.addCredential(10 + 12*round + i))
+				other.put()
+				w.until("it had left", func() bool { other.core.Leave(); other.drive(); return other.core.Left() })
+				other.vanish()
+			}
+			w.runFor(max(0, next-w.now))
+			asked := w.Paths["table: replies from a protected receipt"]
+			d.boot()
+			w.until("it had asked", func() bool { return w.Paths["table: replies from a protected receipt"] > asked })
+			d.powerOff()
+		}
+		d.boot()
+		w.expectOutcome(wr, gateway.Acknowledged)
+	})
 }

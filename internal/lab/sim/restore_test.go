@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/gateway"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
@@ -134,4 +135,45 @@ func TestARestorePutsARevocationInForceThatOnlyTheCopiesKept(t *testing.T) {
 		w.restore(restoring{salvage: true, survivor: cast[0]})
 		w.expect(d.gone, "the gateway was shut out after the salvage")
 	})
+}
+
+// An idle gateway would begin a new session. This one has a numbered write under way, which meets a gap.
+func TestAGatewayLeavesASessionThatARestoreSetBackUnderAWrite(t *testing.T) {
+	t.Parallel()
+	p := calmPlan()
+	p.Leasing, p.Limits.Lease = 1, time.Hour
+	script(t, p, func(w *World, _ []*machine) {
+		w.put()
+		w.runFor(time.Second)
+		w.backUpAll()
+		w.put()
+		w.put()
+		w.finish()
+		for second := range time.Duration(7) { // the last is the moment of the restore
+			w.self.after(second*time.Second, func() { w.devices[0].write(topics[0]) })
+		}
+		w.restore(restoring{})
+		w.expect(w.Paths["restored every disk"] == 1, "the disks were restored")
+	})
+}
+
+func TestAWriteMadeAfterARestoreDoesNotGoToTheOldSession(t *testing.T) {
+	t.Parallel()
+	p := calmPlan()
+	p.Leasing, p.Limits.Lease = 1, time.Hour
+	for _, how := range []restoring{{}, {salvage: true}} {
+		script(t, p, func(w *World, _ []*machine) {
+			d := w.devices[1]
+			d.put()
+			w.runFor(time.Second)
+			w.backUpAll()
+			d.put()
+			w.finish()
+			d.gone = true // so that nothing has it write
+			w.restore(how)
+			w.expect(w.Paths["restored every disk"] == 1, "the disks were restored")
+			d.gone = false
+			w.writeAndExpect(d, gateway.Acknowledged)
+		})
+	}
 }

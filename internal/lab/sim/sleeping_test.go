@@ -127,3 +127,29 @@ func TestAValveCollectsEveryCommandThatCameWhileItWasPaused(t *testing.T) {
 		c.requireHeardWithin(2 * time.Second)
 	})
 }
+
+// The restarted edge has not seen the command, and knows only that the valve may have missed one.
+// A valve that had lost every line would read unasked, so this one keeps a line that has stalled.
+func TestARestartedEdgeTellsAValveThatItMayHaveMissedACommand(t *testing.T) {
+	t.Parallel()
+	p := calmPlan()
+	p.Edges, p.ClockRate = 2, 1
+	script(t, p, func(w *World, _ []*machine) {
+		c := w.sleepingValves()
+		v, stalling, restarting := c.valves[1], w.edges[0], w.edges[1]
+		c.stayAt(stalling)
+		restarting.crash()
+		w.runFor(2 * time.Second)
+		for _, l := range v.lines {
+			if l != nil && l.edge == stalling {
+				l.down.free = w.now + time.Hour // its wake-up never arrives
+			}
+		}
+		o := c.send(0)
+		w.until("the command is stored", func() bool { return o.recipients[1].commit != 0 })
+		restarting.start()
+		w.runFor(5 * time.Second)
+		w.expect(o.recipients[1].had, "the valve had its command within 5 s")
+		c.dialledAt = 0
+	})
+}

@@ -5,6 +5,7 @@ import (
 
 	"corvale.example/harrowgate/internal/gateway/consumer"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 // startTwin has the follower sleep, while a second process with its credential deletes
@@ -35,4 +36,22 @@ func (f *follower) startTwin() {
 		}
 		t.drive()
 	})
+}
+
+// checkAdvance requires that a reader whose position has been deleted does not move a later one of the same name.
+func (o *oracle) checkAdvance(e vsr.Entry, cmd *wire.Command, frame wire.Frame) {
+	var p wire.Position
+	var a wire.Positioned
+	if cmd.Kind != wire.KindPosition || cmd.DecodePosition(&p) != nil || p.Op != wire.PositionAdvance || p.Made == 0 {
+		return
+	}
+	for _, f := range o.w.consumers {
+		if f.identity.Name != string(cmd.Name) || p.Made >= f.deleted {
+			continue
+		}
+		o.w.count("position: advance of a deleted one", 1)
+		if a.Decode(frame.Body()) == nil && a.Result == wire.OK {
+			o.w.failf("op %d lets %s advance the position that was made at %d and deleted at %d", e.Op, f.identity.Name, p.Made, f.deleted)
+		}
+	}
 }

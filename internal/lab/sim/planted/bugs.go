@@ -139,6 +139,10 @@ var bugs = append(clockBugs, []bug{
 		"s.promise.add(0, m.elapsed, promiseMemory)", "if m.calm() || s.recordedAt > h.calmAt {\ns.promise.add(0, m.elapsed, promiseMemory)\n}",
 	},
 	{
+		"health: one dip is a new trouble", "internal/replica/health/trial.go",
+		"promiseMemory && m.steadyRate() <", "promiseMemory && m.own.rate <",
+	},
+	{
 		"health: a back-off outlives its cause", "internal/replica/health/showing.go",
 		"calmAfter = 2 * time.Second", "calmAfter = time.Hour",
 	},
@@ -358,6 +362,10 @@ var bugs = append(clockBugs, []bug{
 	{
 		"a receipt keeps only its last reply", "session/replies.go",
 		"uint8(s.replies()), outcome{", "1, outcome{",
+	},
+	{
+		"asking again does not renew a receipt's protection", "session/register.go",
+		"		t.askedAfter(&r.Credential, a.Receipt.Session)\n", "",
 	},
 	{
 		"the reserve is kept from priority credentials too", "session/register.go",

@@ -20,4 +20,5 @@ var crewBugs = []bug{
 	{"cursors: one group's word that it has caught up stands for all", merge, " && m.progress.End(m.turn)", ""},
 	{"cursors: a stopped group holds up a reader that restarts", merge, "if p.tracks[0].everywhere && m.openBy == 0 {", "if false {"},
 	{"cursors: one group's commit number is stored in another", "internal/gateway/consumer/kept.go", "fitted.Groups[group]", "fitted.Groups[min(group, 0)]"},
+	{"shares: a replica that lags fences the new worker", "internal/edge/reads/scan.go", "m.Result == wire.Truncated || m.Result == wire.Fenced ||", "m.Result == wire.Truncated ||"},
 }

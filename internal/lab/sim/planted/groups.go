@@ -33,4 +33,7 @@ var groupBugs = []bug{
 		"groups: a gateway takes its since from a position", "internal/gateway/receive.go", "\tcase wire.TypeCutOff:",
 		"\tcase wire.TypePositioned:\n\t\tvar p wire.Positioned\n\t\terr = p.Decode(f.Body())\n\t\tc.sawCommit(p.Commit)\n\tcase wire.TypeCutOff:",
 	},
+	{"directory: an id is given out twice", facts, "case c.Verb == Create && old.Stamp != 0:", "case false:"},
+	{"groups: a cursor of too few groups is accepted", edgeMerging, "case int(m.Count) != c.groupCount():", "case int(m.Count) < c.groupCount():\nconn.ReadGroup(int(m.Index))\ncase int(m.Count) > c.groupCount():"},
+	{"groups: a reader without a cursor is given the first group", edgeGroup, "conn.readsGroup == Unchosen:", "conn.readsGroup == Unchosen:\nconn.ReadGroup(0)\ncase false:"},
 }

@@ -32,4 +32,5 @@ var historyBugs = []bug{
 	{"history: a cold start uses a lost history's views", vsrDir + "election.go", "cold && r.cfg.ColdView != nil", "false"},
 	{"history: a first folder is always whole", vsrDir + "without.go", "r.unused() && opened > r.meta.View", "false"},
 	{"history: a stale segment is indexed", storeChain, "err := s.mergeBackwards(before, checkpoint)", "_, err := s.mergeForwards(before, 0)"},
+	{"a gateway waits for a restored session to fill its gap", "internal/gateway/receive.go", "return m.Next <= c.state.Done &&", "return false &&"},
 }

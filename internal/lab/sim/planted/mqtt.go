@@ -74,4 +74,6 @@ var mqttBugs = []bug{
 	{"mqtt will: a message follows it", mqttState, "\tif s.cut {\n", "\tif false {\n"},
 	{"mqtt will: its client stays connected", mqttKeeper, "\t\t\tk.config.Lapsed(core, a.Session)\n", ""},
 	{"mqtt will: an end that was not logged is not reported", mqttKeeper, "g.ended = append(g.ended, *e)", ""},
+	{"mqtt: a low tag is taken for a repeat", "internal/replica/mqttsessions/tags.go", "case found && t.recent[i] == m:", "case m.tag != 0 && i < len(t.recent):"},
+	{"mqtt retained: it is sent after its expiry", "internal/edge/mqttconn/retained.go", "r.Expiry != 0 && left <= 0 || ", ""},
 }

@@ -25,4 +25,7 @@ var readerBugs = []bug{
 	{"unread: a reader that missed records is not told", "internal/replica/topiclog/losses.go", "a.Unaccepted = l.lacks(s)", "_ = s"},
 	{"unread: a first read does not say that records were released", judgeFile, "a.Passed != LacksNone || q.After <", "q.After <"},
 	{"stretch: a track that takes one over skips a commit number", "internal/gateway/consumer/stretch.go", "l.assign(s.track.at.Place, s.until)", "l.assign(wire.Place{After: s.track.at.After + 1}, s.until)"},
+	{"cursor: a replica that lags calls a new view lost", "internal/edge/reads/scan.go", " || m.Foreign && p.view != 0)", ")"},
+	{"a stale replica shows that a position is another cluster's", "internal/gateway/consumer/reading.go", "case m.Result == wire.RetryLater:\n", "case m.Head != 0 && m.Head < l.config.After:\n		l.stopReading(ErrOtherCluster)\n	case m.Result == wire.RetryLater:\n"},
+	{"remade: a consumer follows a position that was made anew", "internal/replica/topiclog/positions.go", "case ref == 0 || p.Op != wire.PositionOpen && p.Made != 0 && c.created > p.Made:", "case ref == 0 || p.Op != wire.PositionOpen && false:"},
 }

@@ -15,6 +15,8 @@ var regroupBugs = []bug{
 	{"regroup: a record is of the group that serves it", cursorMerge, "if answer.Count == 0 {", "if answer.Count < 1<<30 {"},
 	{"regroup: the child's records overtake older batches", merge, "m.readFor(oldest) < len(m.parts) {", "m.readFor(oldest) < 0 {"},
 	{"regroup: the child's Core forgets a commit", consumerGrow, "wanted: cursor.Inherit(k.wanted, origin)", "wanted: cursor.Inherit(k.stored, origin)"},
+	{"regroup: a reader that missed a split is told that it has caught up", "internal/edge/reads/split.go", "return r.Merged &&", "return false &&"},
+	{"regroup: the feed serves the log from before a split", "internal/edge/reads/reader.go", " && r.After >= r.SplitAt", ""},
 }
 
 func unitTest(pkg, name string) []string { return []string{"./internal/" + pkg, "-run", name} }

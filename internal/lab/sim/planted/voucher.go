@@ -22,12 +22,12 @@ var voucherBugs = []bug{
 	{"voucher: every write is sent again after a salvage", alibi, "cleared && a.Session == 0", "cleared || a.Session == 0"},
 	{"voucher: it still serves after a salvage", "internal/gateway/receive.go", "	c.voucher.hear(c.visit.alibi.began, m)\n",
 		"	if m.RefusedFor != 0 {\n		defer func(until time.Duration) { c.voucher = voucher{m.Commit, until} }(Never)\n	}\n	c.voucher.hear(c.visit.alibi.began, m)\n"},
+	{"voucher: the old session takes the write", turn, "	replaced := stay && c.outlivedStanding(now)",
+		"	if stay && c.outlivedStanding(now) {\n		c.standing.until = now + 1\n	}\n	replaced := false"},
 }
 
 // These need terms to end, or a request to outlive a restore. A test of one package finds each.
 var voucherUnitBugs = map[bug][]string{
-	{"voucher: the old session takes the write", turn, "	replaced := stay && c.outlivedStanding(now)",
-		"	if stay && c.outlivedStanding(now) {\n		c.standing.until = now + 1\n	}\n	replaced := false"}: coreTest("TestAWriteMadeAfterARestoreOrASalvageIsStored"),
 	{"voucher: it covers sessions from before it", tableVoucher, "last: ID(r.Since)}", "last: 0}"}:                                     {"./session", "-run", "TestAVoucherSaysNothingOfEarlierSessions"},
 	{"voucher: another writer's serves", tableVoucher, "	if m.voucher.isOf(writer) {\n		return", "	if m.voucher.end != 0 {\n		return"}: {"./session", "-run", "TestVouchersKeepTheirPromises"},
 	{"voucher: a late copy of a barred registration runs", "session/register.go", " || t.isBarred(r)", ""}:                             coreTest("TestAWriteMadeAfterCommitNumbersWentBackIsStoredOnce"),
