@@ -149,8 +149,8 @@ func TestAGatewayLeavesASessionThatARestoreSetBackUnderAWrite(t *testing.T) {
 		w.put()
 		w.put()
 		w.finish()
-		for second := range time.Duration(7) { // the last is the moment of the restore
-			w.self.after(second*time.Second, func() { w.devices[0].write(topics[0]) })
+		for at := time.Duration(0); at <= 6*time.Second; at += time.Second { // the last is the moment of the restore
+			w.self.after(at, func() { w.devices[0].write(topics[0]) })
 		}
 		w.restore(restoring{})
 		w.expect(w.Paths["restored every disk"] == 1, "the disks were restored")

@@ -371,9 +371,9 @@ func TestAPrimaryThatStaysSlowGivesWayToABackupThatOnlyWas(t *testing.T) {
 func TestDipsOfTheRateInAShortageBringNoMoreTrials(t *testing.T) {
 	slow.Skip(t)
 	t.Parallel()
-	for start := range time.Duration(2) {
+	for _, delay := range []time.Duration{0, 37 * ms} {
 		script(t, busyPlan(), func(w *World, _ []*machine) {
-			w.runFor(start * 37 * ms)
+			w.runFor(delay)
 			w.feed(4)
 			w.narrowAll(feedRate / 2)
 			w.runFor(40 * time.Second)
