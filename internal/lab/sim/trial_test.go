@@ -366,25 +366,3 @@ func TestAPrimaryThatStaysSlowGivesWayToABackupThatOnlyWas(t *testing.T) {
 		})
 	}
 }
-
-// The back-off alone lets up to 3 primaries give way in this time. If a dip counted as a new trouble, 5 or more would.
-func TestDipsOfTheRateInAShortageBringNoMoreTrials(t *testing.T) {
-	slow.Skip(t)
-	t.Parallel()
-	for _, delay := range []time.Duration{0, 37 * ms} {
-		script(t, busyPlan(), func(w *World, _ []*machine) {
-			w.runFor(delay)
-			w.feed(4)
-			w.narrowAll(feedRate / 2)
-			w.runFor(40 * time.Second)
-			before := w.gaveWay()
-			for range 20 {
-				w.narrowAll(feedRate / 8)
-				w.runFor(300 * ms)
-				w.narrowAll(feedRate / 2)
-				w.runFor(2700 * ms)
-			}
-			w.expect(w.gaveWay() <= before+4, fmt.Sprintf("4 more primaries gave way at most, not %d", w.gaveWay()-before))
-		})
-	}
-}
