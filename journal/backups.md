@@ -33,7 +33,7 @@ Independent tests, by models, showed that a request which had been given up coul
 
 | option | |
 |---|---|
-| Number the catalogs, never overwrite one, and read the highest | It needs nothing of the server. But 0.5.0's standbys could not follow during an upgrade, nor its backup go on after a rollback. Not built. |
+| Number the catalogs, never overwrite one, and read the highest | It needs nothing of the server. But 0.5.0's standbys could not follow during an upgrade, nor its backup go on after a rollback. [Built for format 7](#numbered-catalogs). |
 | **Replace the catalog on a condition** | Chosen. The layout stays. A server without conditional writes is refused. One that checks the condition only when a request begins cannot be told by a probe. |
 | A lock, for folders | A paused or hung writer would hold it for ever. Each writer deletes the other's unfinished file instead. |
 | After a failed save, try it again with the same changes | That was the bug. A failed write now drops every unsaved change, also those of other groups, which then copy up to one round again. |
@@ -42,6 +42,27 @@ The first guess for folders was that only a new backup may make the root. That f
 
 The seeded test found two mistakes in the first version of the new plans. An uncopied group had no plan if its parent's copy had a gap at the split. And a half-copied chain made a later split seem earlier than it was.
 It also caught each of four bugs that were put back: a reused number of facts, changes kept after a failure, pruning that ignored a plan, and times that a salvage had cut out. Its uploads run side by side, so a seed does not repeat exactly.
+
+## Numbered catalogs
+
+Replacing one object on a condition failed on three kinds of store. Ceph 16 matches an ETag only without quotes, Cloudflare R2 takes one write a second for each name, and a bucket with versions got 80,000 of that object a day. Servers without conditions, on which 0.5.0 had run, were refused.
+Only the chosen option was built.
+
+| option | |
+|---|---|
+| Keep the one object, probe for the ETag's form, and wait at refusals | Kept only until format 7, so that 0.6.0 can take the backup back. The versions remain. |
+| Number the catalogs, and create each with `If-None-Match` | It still needs conditions. And once old catalogs are deleted, a paused writer finds its next name free, and goes on to delete by a stale catalog. That takes a listing after the write anyway. |
+| A lease, with a time limit | A paused process or a wrong clock breaks it. |
+| **Claim a term, and list after every write** | Chosen. It needs only listings that are current, which the documents of Amazon S3, R2 and Google Cloud Storage promise. It costs a listing and a deletion more for each catalog. |
+
+The names count down, since a bucket with versions keeps a marker for each deleted name, and a listing from the oldest would have to pass them all. For the same reason a listing first asks for only eight names. That was not measured.
+
+The tests showed two mistakes in the first version:
+
+- It looked for the previous edition only after the write. A store that had been set back then already had a catalog that listed lost objects. It now looks before.
+- A round asked the primary, and then took the store over. A process that paused between the two replaced newer revocations with older ones. That order is now reversed.
+
+Release 0.6.0 only warns when a standby cannot read its store, unless the error says "so upgrade it". An unknown version does not say that. So the signpost holds those words where 0.6.0 expects a date, and its parser quotes them.
 
 ## Keeping log for a backup
 

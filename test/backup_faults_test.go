@@ -29,7 +29,7 @@ func TestABackupOutlastsALateRequestAndAStoreThatIsDownAtItsStart(t *testing.T) 
 	to, stored, held := server.URL("grid"), c.store("first", 3), make(chan *http.Request, 1)
 	var holding atomic.Bool
 	server.Intercept(func(r *http.Request) bool {
-		return r.Method == http.MethodPut && strings.HasSuffix(r.URL.Path, "/catalog") && !holding.Swap(true)
+		return r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/catalogs/") && r.ContentLength > 0 && !holding.Swap(true)
 	}, func(_ http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		late := r.Clone(t.Context())

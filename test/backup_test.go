@@ -310,14 +310,19 @@ func TestABackupFollowsAResizeAndASplit(t *testing.T) {
 		t.Errorf("before the split it has %d groups", earlier.Config.GroupCount())
 	}
 
-	// As if the cluster had been lost before the new group's first copy.
-	store, _ := bucket.Open(to)
-	all, err := (&backup.Archive{Store: store}).Catalog(c.ctx())
-	c.must(err)
-	all.Chains = slices.DeleteFunc(all.Chains, func(chain catalog.Chain) bool { return chain.Group == 1 })
-	sealed, err := bucket.Seal(catalog.Name, all.Bytes())
-	c.must(err, store.Put(c.ctx(), catalog.Name, sealed))
+	c.dropFromCatalog(to, 1)
 	partial := c.restoreFrom(to)
 	kept := slices.DeleteFunc(split, func(payload string) bool { return wire.Owner(c.Config.Map(), payload[:len(payload)-1]) == 1 })
 	partial.expectSorted("t", first, resized, kept, partial.storeWidely("new"))
+}
+
+// dropFromCatalog leaves a backup as if the cluster had been lost before a group's first copy.
+func (c *cluster) dropFromCatalog(folder string, group int) {
+	store, _ := bucket.Open(folder)
+	all, err := (&backup.Archive{Store: store}).Catalog(c.ctx())
+	c.must(err)
+	all.Chains = slices.DeleteFunc(all.Chains, func(chain catalog.Chain) bool { return chain.Group == group })
+	name := catalog.Edition{Term: 1 << 20, Writer: "TEST", Serial: all.Serial}.Name()
+	sealed, err := bucket.Seal(name, all.Bytes())
+	c.must(err, store.Put(c.ctx(), name, sealed))
 }

@@ -5,9 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"corvale.example/harrowgate/internal/backup"
-	"corvale.example/harrowgate/internal/backup/bucket"
-	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/lab/local"
 )
 
@@ -19,13 +16,7 @@ func TestKafkaServesAGroupThatWasRestoredFromBeforeItsSplit(t *testing.T) {
 	c.resize("split 0")
 	c.command([]string{"backup", "--to", to})
 
-	// As if the cluster had been lost before the new group's first copy.
-	store, _ := bucket.Open(to)
-	all, err := (&backup.Archive{Store: store}).Catalog(c.ctx())
-	c.must(err)
-	all.Chains = slices.DeleteFunc(all.Chains, func(chain catalog.Chain) bool { return chain.Group == 1 })
-	sealed, err := bucket.Seal(catalog.Name, all.Bytes())
-	c.must(err, store.Put(c.ctx(), catalog.Name, sealed))
+	c.dropFromCatalog(to, 1)
 	c.must(c.EachReplica((*local.Replica).Kill), local.Each(c.Edges, (*local.Node).Kill))
 	out := filepath.Join(t.TempDir(), "restored")
 	c.command([]string{"restore", "--out", out, "--from", to})

@@ -8,9 +8,6 @@ import (
 	"syscall"
 	"testing"
 
-	"corvale.example/harrowgate/internal/backup"
-	"corvale.example/harrowgate/internal/backup/bucket"
-	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -35,13 +32,7 @@ func TestAStandbyGrowsAfterItsClusterIsLostJustAfterASplit(t *testing.T) {
 	})
 	west.must(os.RemoveAll(to), os.Rename(away, to))
 
-	// As if the cluster had been lost before the new group's first copy.
-	store, _ := bucket.Open(to)
-	all, err := (&backup.Archive{Store: store}).Catalog(east.ctx())
-	east.must(err)
-	all.Chains = slices.DeleteFunc(all.Chains, func(chain catalog.Chain) bool { return chain.Group == 1 })
-	sealed, err := bucket.Seal(catalog.Name, all.Bytes())
-	east.must(err, store.Put(east.ctx(), catalog.Name, sealed))
+	east.dropFromCatalog(to, 1)
 
 	west.eventually("the standby grows", func() error { _, err := west.tryCommand("standby", "grow"); return err })
 	added, err := west.Successors()

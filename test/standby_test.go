@@ -324,7 +324,7 @@ func TestAPromotionTakesASoundReplicasLogBeforeADamagedOnes(t *testing.T) {
 	}
 	through := backUp()
 	west.awaitStandby(through)
-	west.must(os.Remove(filepath.Join(to, "catalog"))) // or the replicas would mend the damage
+	west.must(os.RemoveAll(filepath.Join(to, "catalogs"))) // or the replicas would mend the damage
 	for _, r := range west.Replicas[:2] {
 		west.eventually("it has a checkpoint", func() error {
 			if found, _ := filepath.Glob(filepath.Join(r.Data, "checkpoint-*")); len(found) == 0 {

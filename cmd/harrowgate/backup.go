@@ -102,7 +102,10 @@ func addArchiveFlags(cmd *cobra.Command, usage string) *archiveFlags {
 
 func (f *archiveFlags) open() (archive *backup.Archive, err error) {
 	archive = new(backup.Archive)
-	if archive.Store, err = f.openStore(); err == nil && f.keyFile != "" {
+	if archive.Store, err = f.openStore(); err != nil {
+		return nil, err
+	}
+	if archive.Store = bucket.Patient(archive.Store, time.Minute); f.keyFile != "" {
 		archive.Keys, err = backup.ReadKeys(f.keyFile)
 	}
 	return archive, err

@@ -118,33 +118,6 @@ func (a *Archive) Catalog(ctx context.Context) (*catalog.Catalog, error) {
 // BytesRead returns how many bytes of contents it has read.
 func (a *Archive) BytesRead() int64 { return a.read.Load() }
 
-// readCatalog also returns the catalog's object.
-func readCatalog(ctx context.Context, from bucket.Store) (c *catalog.Catalog, stored []byte, err error) {
-	stored, err = from.Get(ctx, catalog.Name)
-	text, err := new(Archive).unseal(catalog.Name, stored, err)
-	if errors.Is(err, bucket.ErrMissing) {
-		empty := true
-		for _, failure := range from.List(ctx, catalog.LogPrefix, "") {
-			if empty = false; failure != nil {
-				return nil, nil, failure
-			}
-			break
-		}
-		if empty {
-			return nil, nil, fmt.Errorf("%w in %v", ErrNoBackup, from)
-		}
-	}
-	if IsDamage(err) {
-		return nil, nil, fmt.Errorf("in %v, %w; if there is a %s, which is about a minute older, copy it to that name", from, err, catalog.SpareName)
-	} else if err != nil {
-		return nil, nil, err
-	}
-	if c, err = catalog.Parse(text); err != nil {
-		return nil, nil, misfitError{fmt.Errorf("the catalog in %v cannot be used: %w", from, err)}
-	}
-	return c, stored, nil
-}
-
 func (a *Archive) get(ctx context.Context, name string) ([]byte, error) {
 	stored, err := a.Store.Get(ctx, name)
 	return a.unseal(name, stored, err)

@@ -22,7 +22,8 @@ func (w *world) rewrite(edit func(*catalog.Chain)) *catalog.Catalog {
 	for i := range all.Chains {
 		edit(&all.Chains[i])
 	}
-	w.store.objects[catalog.Name], _ = bucket.Seal(catalog.Name, all.Bytes())
+	name := w.catalogNames()[0]
+	w.store.objects[name], _ = bucket.Seal(name, all.Bytes())
 	return all
 }
 
@@ -203,16 +204,21 @@ func TestKeysAreReadAsEditorsSaveThem(t *testing.T) {
 }
 
 func TestNoChainsNumberIsUsedAgainAfterTheCatalogIsPutBack(t *testing.T) {
-	w := newWorld(t, 1)
+	inBothForms(t, putCatalogBack)
+}
+
+func putCatalogBack(t *testing.T, w *world) {
 	w.round()
-	spare := w.store.objects[catalog.SpareName]
+	name := w.catalogNames()[1]
+	spare := map[string][]byte{strings.TrimSuffix(name, ".spare"): w.store.objects[name]}
 	salvage := func() (chain int) {
 		w.groups[1].salvage(1)
 		w.round()
 		return w.writer.Catalog().Newest(1).Number
 	}
 	used := salvage()
-	w.store.objects[catalog.Name], w.writer, w.damaged = spare, nil, true
+	w.setCatalogs(spare)
+	w.writer, w.damaged = nil, true
 	if salvage() == used {
 		t.Errorf("two logs have their pieces in chain %d", used)
 	}

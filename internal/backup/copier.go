@@ -11,8 +11,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/blocklist"
 	"corvale.example/harrowgate/internal/replica/moving"
@@ -25,6 +27,8 @@ const (
 	markAfter = 2 * time.Second
 	// roundSpan ends a round that has much to copy, so that its progress is saved and reported.
 	roundSpan = 5 * time.Second
+	// partTries is how often a part of a checkpoint is sent while the store refuses it, since all of that copy is lost with it.
+	partTries = 30
 )
 
 var (
@@ -95,11 +99,9 @@ func (c *Copier) Close() {
 
 // Round copies what the group has committed. It reports whether the store can now restore all that the group had when the round began.
 func (c *Copier) Round(ctx context.Context) (caughtUp bool, err error) {
+	t, unopened := c.w.open(ctx) // first, so that the pulse is newer than all that another writer has stored
 	pulse, err := c.askPrimary(ctx)
-	var t *term
-	if err == nil {
-		t, err = c.w.open(ctx)
-	}
+	err = cmp.Or(err, unopened)
 	operator := c.w.settings.Operator()
 	if err == nil {
 		err = c.recallRevoked(ctx, t, operator, pulse.Date)
@@ -158,6 +160,9 @@ func (c *Copier) askPrimary(ctx context.Context) (admin.Pulse, error) {
 		if set := (replicaSet{history, pulse.Lineup}); c.tap == nil || set != c.tapped {
 			c.Close()
 			c.tap, c.tapped = c.source.Tap(), set
+		}
+		if pulse.Format.Has(rule.NumberedCatalogs) {
+			c.w.switched.Store(true)
 		}
 		if key := keyOf(pulse.Secret); key != c.key {
 			c.key, c.signed = key, 0
@@ -350,7 +355,13 @@ func (w *Writer) copyBase(ctx context.Context, chain int, tap Tap) error {
 		if len(contents) >= size || chunk.Offset+int64(len(chunk.Data)) >= chunk.Size {
 			name, data := catalog.PartName(chain, base, base.Parts), contents
 			base.Parts, contents = base.Parts+1, nil
-			storing.Go(func() error { return t.put(running, name, data) })
+			storing.Go(func() error {
+				err := t.put(running, name, data)
+				for tries := 1; tries < partTries && errors.Is(err, bucket.ErrRefused); tries++ {
+					err = t.put(running, name, data)
+				}
+				return err
+			})
 		}
 		return running.Err()
 	})

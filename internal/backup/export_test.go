@@ -5,6 +5,9 @@ import "corvale.example/harrowgate/internal/backup/catalog"
 // SetPieceBytes has a writer make small objects.
 func (w *Writer) SetPieceBytes(n int) { w.pace = newPace(n) }
 
+// SkipCourtesy has a writer answer another's claim at once.
+func (w *Writer) SkipCourtesy() { w.courtesy = 0 }
+
 // Finish reports whether a backup that does not follow ends, and how, once every group has caught up.
 func Finish(all *catalog.Catalog) (ends bool, err error) {
 	f := finish{done: map[int]bool{}}

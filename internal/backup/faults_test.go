@@ -18,6 +18,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"corvale.example/harrowgate/internal/backup"
+	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/ops/salvage"
@@ -34,6 +35,7 @@ type world struct {
 	unscrubbed bool // so only "verify" can find changed bytes
 
 	t         *testing.T
+	format    wire.Format
 	rng       *rand.Rand
 	now       time.Time
 	groups    []*group
@@ -43,6 +45,7 @@ type world struct {
 	store     *memory
 	writer    *backup.Writer
 	copiers   []*backup.Copier
+	rivals    []*process         // in place of that one
 	had       catalog.Spans      // every time that the store has offered
 	standbys  []*salvage.Rebuild // by group
 	checked   map[int]uint64     // a hash of each chain and its objects, as they were last checked
@@ -51,7 +54,7 @@ type world struct {
 }
 
 func newWorld(t *testing.T, seed int) *world {
-	w := &world{t: t, rng: rand.New(rand.NewPCG(uint64(seed), 0)), now: time.Unix(1<<30, 0).UTC(), histories: map[[16]byte]*history{}, born: map[int]time.Time{}, checked: map[int]uint64{}, restored: map[string]bool{}}
+	w := &world{t: t, format: wire.Format7, rng: rand.New(rand.NewPCG(uint64(seed), 0)), now: time.Unix(1<<30, 0).UTC(), histories: map[[16]byte]*history{}, born: map[int]time.Time{}, checked: map[int]uint64{}, restored: map[string]bool{}}
 	w.store = &memory{objects: map[string][]byte{}, changed: func() {
 		if err := w.check(); err != nil && !t.Failed() && !w.damaged {
 			t.Errorf("seed %d: %v", seed, err)
@@ -87,14 +90,18 @@ func (w *world) check() error {
 		}
 	}
 	times, recent := all.Times(), catalog.Spans{{Through: w.now}}
-	for _, span := range times {
+	offered := times
+	if w.rivals != nil { // the last catalog of one that has been taken over may show for a moment, but it reports none of that
+		offered = slices.Concat(w.rivals[0].Catalog().Times(), w.rivals[1].Catalog().Times())
+	}
+	for _, span := range offered {
 		w.had = w.had.With(span)
 	}
 	if plans, err := all.Plans(time.Time{}); err == nil {
 		slowest := slices.MinFunc(plans, func(a, b catalog.Plan) int { return a.Chain.Through.Compare(b.Chain.Through) })
 		recent[0].From = slowest.Chain.Through.Add(-keep)
 	}
-	if got, want := times.Within(recent), w.had.Within(recent); got.String() != want.String() {
+	if got, want := times.Within(recent), w.had.Within(recent); len(want.Without(got)) > 0 {
 		return fmt.Errorf("it has %v, and has had %v\n%s", got, want, all.Bytes())
 	}
 	return nil
@@ -183,13 +190,26 @@ func (w *world) split(index int) {
 	w.born[len(w.groups)], w.groups = w.now, append(w.groups, child)
 }
 
+// newWriter fills in the settings that are zero.
+func (w *world) newWriter(store bucket.Store, s backup.Settings) *backup.Writer {
+	s.Cluster, s.Roots, s.Format = cmp.Or(s.Cluster, "c"), cmp.Or(s.Roots, 2), func(context.Context) (wire.Format, error) { return w.format, nil }
+	if s.Operator == nil {
+		s.Operator = operator
+	}
+	writer, err := backup.NewWriter(store, s)
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	writer.SetPieceBytes(250)
+	writer.SkipCourtesy()
+	return writer
+}
+
 // round starts the process if it is dead, and reports whether all went well.
 func (w *world) round() (ok bool) {
 	ctx := context.Background()
 	if w.writer == nil {
-		w.writer, _ = backup.NewWriter(w.store, backup.Settings{Cluster: "c", Roots: 2, Keep: keep, Operator: operator})
-		w.writer.SetPieceBytes(250)
-		w.copiers = nil
+		w.writer, w.copiers = w.newWriter(w.store, backup.Settings{Keep: keep}), nil
 	}
 	for index := len(w.copiers); index < len(w.writer.Catalog().Groups); index++ {
 		w.copiers = append(w.copiers, w.writer.Copier(index, w.groups[index], true))
@@ -275,7 +295,7 @@ func TestACrashOrAnErrorAtAnyCallLosesNothing(t *testing.T) {
 	for _, mode := range []struct {
 		crashes bool
 		fate    fate
-	}{{false, refused}, {false, unanswered}, {true, refused}, {true, unanswered}, {false, delayed}, {false, vanished}} {
+	}{{false, refused}, {false, unanswered}, {true, refused}, {true, unanswered}, {false, delayed}, {false, vanished}, {false, throttled}} {
 		t.Run(fmt.Sprintf("%+v", mode), func(t *testing.T) {
 			t.Parallel()
 			for at, calls := 1, 1; at <= calls && !t.Failed(); at++ {
@@ -291,7 +311,10 @@ func TestACrashOrAnErrorAtAnyCallLosesNothing(t *testing.T) {
 					}
 					return answered
 				}
-				for range 5 {
+				for step := range 5 {
+					if w.format = wire.Format7; step < 2 {
+						w.format = wire.Format6
+					}
 					w.work(0, false)
 					w.work(1, false)
 					if w.round(); dead {
@@ -314,9 +337,12 @@ func TestEveryTimeThatIsOfferedCanBeRestoredWhateverTheStoreDoes(t *testing.T) {
 			if faults.IntN(4+seed%12*5) > 0 {
 				return answered
 			}
-			return []fate{refused, unanswered, delayed, delayed, vanished}[faults.IntN(5)]
+			return []fate{refused, unanswered, delayed, delayed, vanished, throttled}[faults.IntN(6)]
 		}
-		for range 40 {
+		for step := range 40 {
+			if w.format = wire.Format7; step < seed%3*20 {
+				w.format = wire.Format6
+			}
 			w.work(w.rng.IntN(len(w.groups)), true)
 			for _, g := range w.groups[2:] { // a split's child may go uncopied for long
 				g.down = seed%2 == 0 && (g.down || g.report.To == "") && w.rng.IntN(20) > 0
@@ -357,7 +383,7 @@ func TestABackupOffersLaterTimesAgainOnceItsDamageIsFound(t *testing.T) {
 			}
 			w.round()
 		}
-		names := slices.DeleteFunc(slices.Sorted(maps.Keys(w.store.objects)), func(name string) bool { return !strings.Contains(name, "/") })
+		names := slices.DeleteFunc(slices.Sorted(maps.Keys(w.store.objects)), isOfCatalog)
 		name := names[victim/3]
 		if victims, w.damaged = len(names), true; victim%3 == 0 {
 			delete(w.store.objects, name) // which the writer finds by itself
@@ -393,6 +419,8 @@ func TestABackupOffersLaterTimesAgainOnceItsDamageIsFound(t *testing.T) {
 	}
 }
 
+func isOfCatalog(name string) bool { return strings.HasPrefix(name, catalog.Name) }
+
 // Each group's copy then has its own few moments, and no time is in them all.
 func TestCopiesWithGapsBetweenThemAreDeletedInTurn(t *testing.T) {
 	all := catalog.Catalog{Groups: make([]catalog.Group, 2)}
@@ -406,7 +434,22 @@ func TestCopiesWithGapsBetweenThemAreDeletedInTurn(t *testing.T) {
 }
 
 func TestVerifyNamesEachLostObjectAndOffersOnlyWhatRemains(t *testing.T) {
-	w, ctx := newWorld(t, 1), t.Context()
+	inBothForms(t, verifyWithoutEachObject)
+}
+
+// inBothForms runs a test before and after the cluster's switch to format 7.
+func inBothForms(t *testing.T, test func(*testing.T, *world)) {
+	for _, format := range []wire.Format{wire.Format6, wire.Format7} {
+		t.Run(fmt.Sprint("format ", format), func(t *testing.T) {
+			w := newWorld(t, 1)
+			w.format = format
+			test(t, w)
+		})
+	}
+}
+
+func verifyWithoutEachObject(t *testing.T, w *world) {
+	ctx := t.Context()
 	for range 8 {
 		w.work(0, false)
 		w.work(1, false)
@@ -424,7 +467,11 @@ func TestVerifyNamesEachLostObjectAndOffersOnlyWhatRemains(t *testing.T) {
 			}
 			v, err := a.Verify(ctx)
 			start, _, _ := strings.Cut(name, "-")
-			if said := fmt.Sprint(v.Faults, err); (name != catalog.SpareName || spoilt != nil) && !strings.Contains(said, start) {
+			if spared := name == catalog.SpareName || isOfCatalog(name) && w.format >= wire.Format7; spared && spoilt == nil {
+				if err != nil || v.Times.String() != all.Times().String() {
+					t.Errorf("without %s it offers %v, %v", name, v.Times, err)
+				}
+			} else if said := fmt.Sprint(v.Faults, err); !strings.Contains(said, start) {
 				t.Errorf("without %s it says %s", name, said)
 			}
 			piece, isPiece := catalog.ParsePiece(name)
@@ -441,12 +488,14 @@ func TestVerifyNamesEachLostObjectAndOffersOnlyWhatRemains(t *testing.T) {
 	}
 }
 
-func TestAStoreHasOneWriterAndOneCluster(t *testing.T) {
-	w, ctx := newWorld(t, 1), t.Context()
+func TestAStoreHasOneWriterAndOneCluster(t *testing.T) { inBothForms(t, tryOtherWriters) }
+
+func tryOtherWriters(t *testing.T, w *world) {
+	ctx := t.Context()
 	w.round()
 	key, _ := age.GenerateX25519Identity()
 	for _, s := range []backup.Settings{{Cluster: "other"}, {Cluster: "c", Recipients: []string{key.Recipient().String()}}} {
-		if other, err := backup.NewWriter(w.store, s); err != nil || other.Tidy(ctx, w.now) == nil {
+		if w.newWriter(w.store, s).Tidy(ctx, w.now) == nil {
 			t.Errorf("%+v may write to it", s)
 		}
 	}
@@ -456,12 +505,36 @@ func TestAStoreHasOneWriterAndOneCluster(t *testing.T) {
 	if err := old.Tidy(ctx, w.now); !errors.Is(err, backup.ErrTakenOver) {
 		t.Errorf("the older writer gets %v", err)
 	}
-	delete(w.store.objects, catalog.Name)
-	if other, _ := backup.NewWriter(w.store, backup.Settings{Cluster: "c"}); other.Tidy(ctx, w.now) == nil || w.writer.Tidy(ctx, w.now) == nil {
+	names := w.catalogNames()
+	spare := w.store.objects[names[1]]
+	for _, name := range names {
+		delete(w.store.objects, name)
+	}
+	w.damaged = true
+	if w.newWriter(w.store, backup.Settings{}).Tidy(ctx, w.now) == nil || w.writer.Tidy(ctx, w.now) == nil {
 		t.Error("a writer goes on without the catalog")
 	}
-	w.store.objects[catalog.Name] = w.store.objects[catalog.SpareName]
+	w.setCatalogs(map[string][]byte{strings.TrimSuffix(names[1], ".spare"): spare})
+	w.damaged = false
 	w.finish()
+}
+
+// catalogNames returns that of the catalog, and then its spare's.
+func (w *world) catalogNames() []string {
+	numbered := slices.DeleteFunc(slices.Sorted(maps.Keys(w.store.objects)), func(name string) bool {
+		e, ok := catalog.ParseEdition(name)
+		return !ok || e.IsClaim()
+	})
+	if len(numbered) > 0 {
+		return numbered
+	}
+	return []string{catalog.Name, catalog.SpareName}
+}
+
+// setCatalogs replaces all of the store's.
+func (w *world) setCatalogs(objects map[string][]byte) {
+	maps.DeleteFunc(w.store.objects, func(name string, _ []byte) bool { return isOfCatalog(name) })
+	maps.Copy(w.store.objects, objects)
 }
 
 func FuzzParse(f *testing.F) {
@@ -471,6 +544,7 @@ func FuzzParse(f *testing.F) {
 	f.Fuzz(func(_ *testing.T, data []byte) {
 		_, _ = backup.ParseFacts(data)
 		new(catalog.Catalog).IsGarbage(string(data))
+		catalog.ParseEdition(string(data))
 		if all, err := catalog.Parse(data); err == nil {
 			_, _ = all.Plans(time.Time{})
 			_, _ = all.Plans(time.Now())

@@ -93,7 +93,7 @@ func (g *group) Pulse(_ context.Context, q admin.PulseQuery) (admin.Pulse, [16]b
 	if g.report = *q.Report; q.Mark {
 		g.write(0)
 	}
-	p := admin.Pulse{Date: g.w.now.Add(-time.Millisecond), Op: uint64(g.head()), Commit: g.log[g.head()].Last, Lineup: g.lineup, Given: g.lineup, Map: g.w.splits, Secret: g.secret}
+	p := admin.Pulse{Date: g.w.now.Add(-time.Millisecond), Op: uint64(g.head()), Commit: g.log[g.head()].Last, Lineup: g.lineup, Given: g.lineup, Map: g.w.splits, Secret: g.secret, Format: g.w.format}
 	for i := range g.revoked {
 		key := wire.Key{byte(i)}
 		p.Revoked = wire.AppendU64(append(p.Revoked, key[:]...), uint64(1))

@@ -47,7 +47,7 @@ func TestAShorterKeepMakesRoomInAFullStore(t *testing.T) {
 	w.store.changed = nil // its check goes by the longer time
 	deletes := func(store bucket.Store) error {
 		before := len(w.store.objects)
-		writer, _ := backup.NewWriter(store, backup.Settings{Cluster: "c", Roots: 2, Keep: time.Second, Operator: operator})
+		writer := w.newWriter(store, backup.Settings{Keep: time.Second})
 		if err := writer.Tidy(t.Context(), w.now); len(w.store.objects) >= before {
 			return fmt.Errorf("nothing is deleted: %w", err)
 		}

@@ -6,16 +6,19 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/moving"
 )
 
 // A finder finds the replicas that serve a cluster now.
 type finder struct {
-	dir string // the operator's folder
-	id  config.ID
+	dir   string // the operator's folder
+	id    config.ID
+	asked atomic.Int64 // how often format has
 
 	mu       sync.Mutex
 	answered *config.Cluster // as it was when a group last answered
@@ -40,6 +43,24 @@ func (f *finder) find(ctx context.Context, try int, answered *config.Cluster) (c
 	cluster = admin.Serving(ctx, cluster)
 	groups, err := admin.OpenGroups(cluster)
 	return cluster, groups, err
+}
+
+// format returns that of the first group that has a primary.
+func (f *finder) format(ctx context.Context) (wire.Format, error) {
+	_, groups, err := f.find(ctx, int(f.asked.Add(1)-1), nil)
+	if err != nil {
+		return 0, err
+	}
+	defer groups.Close()
+	for _, group := range groups {
+		looking, cancel := context.WithTimeout(ctx, group.Timeout)
+		primary, failure := group.Primary(looking)
+		if cancel(); failure == nil {
+			return wire.Format(primary.Format), nil
+		}
+		err = cmp.Or(err, failure)
+	}
+	return 0, err
 }
 
 func (f *finder) remember(answered *config.Cluster) {

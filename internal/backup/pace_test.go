@@ -18,6 +18,9 @@ type slowStore struct {
 }
 
 func (s *slowStore) Put(ctx context.Context, name string, data []byte) error {
+	if isOfCatalog(name) { // which is tiny beside a real piece
+		return s.Store.Put(ctx, name, data)
+	}
 	s.uploads.Add(1)
 	defer s.uploads.Add(-1)
 	for range data {
@@ -34,7 +37,7 @@ func TestABackupOnASlowLinkSavesItsProgressOften(t *testing.T) {
 		w.groups[0].write(0)
 	}
 	synctest.Test(t, func(t *testing.T) {
-		writer, _ := backup.NewWriter(&slowStore{Store: w.store}, backup.Settings{Cluster: "c", Roots: 2, Operator: operator})
+		writer := w.newWriter(&slowStore{Store: w.store}, backup.Settings{})
 		writer.SetPieceBytes(2000)
 		copier := writer.Copier(0, w.groups[0], true)
 		var took time.Duration

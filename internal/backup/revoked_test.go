@@ -78,11 +78,8 @@ func TestARestartedBackupGivesBackOnlyRevocationsThatAnOperatorHasSigned(t *test
 			w, given, victim := newWorld(t, 1), map[wire.Key]bool{}, wire.KeyOf("victim")
 			w.now, w.store.changed = time.Now(), func() {}
 			run := func(signer *pki.Credential, revoked string) {
-				settings := backup.Settings{Cluster: "c", Roots: 1, Recipients: c.recipients, Operator: func() *pki.Credential { return signer }}
-				writer, err := backup.NewWriter(w.store, settings)
-				if err == nil {
-					_, err = writer.Copier(0, restartedGroup{w.groups[0], revoked, given}, true).Round(t.Context())
-				}
+				writer := w.newWriter(w.store, backup.Settings{Roots: 1, Recipients: c.recipients, Operator: func() *pki.Credential { return signer }})
+				_, err := writer.Copier(0, restartedGroup{w.groups[0], revoked, given}, true).Round(t.Context())
 				if err != nil {
 					t.Fatal(err)
 				}

@@ -29,6 +29,8 @@ const (
 	scrubPeriod = 5 * time.Minute
 	// troublePeriod is how often a lasting failure is reported.
 	troublePeriod = time.Minute
+	// refusalPatience is how long a request is repeated while the store refuses it, before the cluster is told of the trouble.
+	refusalPatience = 10 * time.Second
 	// copyRate is the bytes a second that a tap takes from a replica, unless the log was written faster than half of that.
 	copyRate = 200 << 20
 )
@@ -68,7 +70,7 @@ func (j Job) Run(ctx context.Context) (*Writer, error) {
 		renewed, _ := pki.Load(first.File) // a folder with the authority's key needs no such file
 		return cmp.Or(renewed, first)
 	}
-	w, err := NewWriter(j.Store, Settings{j.Cluster.ID.String(), j.Cluster.GroupMap().Roots, j.Recipients, j.Keep, operator})
+	w, err := NewWriter(bucket.Patient(j.Store, refusalPatience), Settings{j.Cluster.ID.String(), j.Cluster.GroupMap().Roots, j.Recipients, j.Keep, operator, j.finder.format})
 	if err != nil {
 		return nil, err
 	}
@@ -196,7 +198,8 @@ func (j Job) copyGroup(ctx context.Context, c *Copier, afterRound func()) error 
 		}
 		switch {
 		case err != nil || caughtUp && j.Follow:
-			_ = pause(ctx, roundPeriod-time.Since(began))
+			// All groups' rounds begin together, so that they share their catalogs.
+			_ = pause(ctx, roundPeriod-time.Duration(began.UnixNano())%roundPeriod-time.Since(began))
 		case done:
 			_ = pause(ctx, roundPeriod/4)
 		default:

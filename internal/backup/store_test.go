@@ -25,6 +25,7 @@ const (
 	delayed         // it fails, and takes effect at some later time
 	// From this call on the store is gone, like an unmounted one. It seems empty, and takes objects without keeping them.
 	vanished
+	throttled // it is refused for now
 )
 
 // A memory is a store that fails when it is told to.
@@ -58,6 +59,8 @@ func (m *memory) call(changes bool, do func(objects map[string][]byte) error) er
 		return do(map[string][]byte{})
 	case next == answered:
 		return run()
+	case next == throttled:
+		return bucket.ErrRefused
 	case next == unanswered:
 		_ = run()
 	case next == delayed && changes:
@@ -84,10 +87,12 @@ func (m *memory) comeBack() {
 	m.gone = false
 }
 
+func (m *memory) Attach(context.Context) error { return nil }
+
 func (m *memory) String() string { return "memory" }
 
 func (m *memory) Put(_ context.Context, name string, data []byte) error {
-	return m.call(true, func(objects map[string][]byte) error { objects[name] = data; return nil })
+	return m.call(true, func(objects map[string][]byte) error { objects[name] = append([]byte{}, data...); return nil })
 }
 
 func (m *memory) Swap(_ context.Context, name string, old, data []byte) error {

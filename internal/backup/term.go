@@ -14,8 +14,10 @@ import (
 //
 // After a failure nothing is known: the write may take effect later, and the store may come back as another, without
 // the objects that it seemed to take. So the term ends, its unsaved changes are dropped, and the next begins from the stored catalog.
+// A refusal is no such failure: the store has answered, and only asks for a pause.
 type term struct {
-	w *Writer
+	w     *Writer
+	shelf shelf
 
 	mu      sync.Mutex
 	current *catalog.Catalog // lists only objects that are stored
@@ -23,8 +25,15 @@ type term struct {
 	failure error // which has ended it
 
 	saving       sync.Mutex // take it before mu
-	stored       []byte     // the catalog's object
 	savedChanges int
+}
+
+// A shelf is one way to store catalogs, which keeps late requests and earlier writers from setting the backup back.
+type shelf interface {
+	// put makes a catalog the newest. It fails with bucket.ErrChanged if the last one no longer was. Calls must not overlap.
+	put(context.Context, *catalog.Catalog) error
+	// putWithSpare calls save, which puts a catalog and returns it. Afterwards the spare is no older than the first of those.
+	putWithSpare(ctx context.Context, save func() (*catalog.Catalog, error)) error
 }
 
 // ended returns the failure that has ended the term, or nil.
@@ -34,8 +43,11 @@ func (t *term) ended() error {
 	return t.failure
 }
 
-// end ends the term, because an object could not be stored.
+// end ends the term because an object could not be stored, unless that was only refused.
 func (t *term) end(object string, why error) error {
+	if errors.Is(why, bucket.ErrRefused) {
+		return fmt.Errorf("storing %s: %w", object, why)
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.failure == nil {
@@ -87,10 +99,7 @@ func (t *term) save(ctx context.Context) error {
 		c.Serial++
 		next, wanted = c.Clone(), t.changes
 	})
-	sealed, err := sealCatalog(next)
-	if err == nil {
-		err = t.w.store.Swap(ctx, catalog.Name, t.stored, sealed)
-	}
+	err := t.shelf.put(ctx, next)
 	if errors.Is(err, bucket.ErrChanged) {
 		if found, _, failure := readCatalog(ctx, t.w.store); failure == nil && found.Supersedes(t.w.Catalog()) {
 			err = ErrTakenOver
@@ -99,10 +108,7 @@ func (t *term) save(ctx context.Context) error {
 	if err != nil {
 		return t.end(catalog.Name, err)
 	}
-	t.stored, t.savedChanges = sealed, wanted
+	t.savedChanges = wanted
 	t.w.saved.Store(next)
 	return nil
 }
-
-// sealCatalog does not encrypt, since a writer has no secret key.
-func sealCatalog(c *catalog.Catalog) ([]byte, error) { return bucket.Seal(catalog.Name, c.Bytes()) }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"corvale.example/harrowgate/internal/backup/bucket"
@@ -61,13 +62,7 @@ func (a *Archive) Verify(ctx context.Context) (Verdict, error) {
 		}
 		faults = append(faults, found...)
 	}
-	spare, err := a.Store.Get(ctx, catalog.SpareName)
-	if err == nil {
-		_, err = bucket.Unseal(catalog.Name, spare)
-	}
-	if errors.Is(err, bucket.ErrDamaged) { // it may be missing, as in a backup's first minute
-		v.Faults = append(v.Faults, (&DamageError{catalog.SpareName, err}).Error())
-	}
+	v.Faults = append(v.Faults, a.verifySpares(ctx)...)
 	now, err := a.Catalog(ctx)
 	if err != nil {
 		return v, err
@@ -90,6 +85,21 @@ func (a *Archive) Verify(ctx context.Context) (Verdict, error) {
 	v.conclude(all)
 	v.Bytes = a.BytesRead() - before
 	return v, nil
+}
+
+// verifySpares names the damaged ones of the objects beside the catalog. They may be missing, as in a backup's first minute.
+func (a *Archive) verifySpares(ctx context.Context) (faults []string) {
+	numbered, _ := editionNames(ctx, a.Store, 2)
+	for _, name := range append(numbered, catalog.Name, catalog.SpareName) {
+		stored, err := a.Store.Get(ctx, name)
+		if err == nil {
+			_, err = bucket.Unseal(strings.Replace(name, catalog.SpareName, catalog.Name, 1), stored)
+		}
+		if errors.Is(err, bucket.ErrDamaged) {
+			faults = append(faults, (&DamageError{name, err}).Error())
+		}
+	}
+	return faults
 }
 
 // verifyRevoked returns the damage to the signed lists of revocations, by their names. It checks no signature, which takes an operator's credential.

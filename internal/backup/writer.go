@@ -9,7 +9,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -22,6 +21,7 @@ import (
 	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // ErrTakenOver ends a backup when another process has begun to write to its store.
@@ -35,6 +35,8 @@ type Settings struct {
 	Keep       time.Duration // 0 keeps everything
 	// Operator returns the present credential of the folder that the backup runs from.
 	Operator func() *pki.Credential
+	// Format asks the cluster for its format.
+	Format func(context.Context) (wire.Format, error)
 }
 
 // A misfitError says that a store holds a backup which a writer's Settings do not fit.
@@ -49,15 +51,18 @@ type Writer struct {
 	pace       *pace
 	written    atomic.Int64
 	saved      atomic.Pointer[catalog.Catalog]
+	switched   atomic.Bool // a group has been seen in format 7
 
-	opening sync.Mutex
-	term    *term
+	opening  sync.Mutex
+	term     *term
+	claimed  int64         // the highest catalog.Edition.Term that it may have stored
+	courtesy time.Duration // how long it lets another process's claim stand
 }
 
 // NewWriter returns one that takes over the backup in a store, or begins one, when it is first used.
 func NewWriter(store bucket.Store, s Settings) (w *Writer, err error) {
 	s.Recipients = slices.Sorted(slices.Values(s.Recipients))
-	w = &Writer{store: store, settings: s, id: rand.Text(), pace: newPace(pieceBytes)}
+	w = &Writer{store: store, settings: s, id: rand.Text(), pace: newPace(pieceBytes), courtesy: 3 * time.Second}
 	if len(s.Recipients) > 0 {
 		if w.recipients, err = age.ParseRecipients(strings.NewReader(strings.Join(s.Recipients, "\n"))); err == nil {
 			_, err = bucket.Seal("", nil, w.recipients...)
@@ -66,7 +71,7 @@ func NewWriter(store bucket.Store, s Settings) (w *Writer, err error) {
 			return nil, errors.New(`the keys to encrypt to must be public keys of one kind, which begin with "age1"`)
 		}
 	}
-	w.saved.Store(&catalog.Catalog{Version: catalog.Version, Cluster: s.Cluster, Recipients: s.Recipients, Groups: make([]catalog.Group, s.Roots)})
+	w.saved.Store(&catalog.Catalog{Version: catalog.Single, Cluster: s.Cluster, Recipients: s.Recipients, Groups: make([]catalog.Group, s.Roots)})
 	return w, nil
 }
 
@@ -76,64 +81,21 @@ func (w *Writer) Catalog() *catalog.Catalog { return w.saved.Load() }
 // Written returns how many bytes it has stored.
 func (w *Writer) Written() int64 { return w.written.Load() }
 
-// open returns the present term, or begins one if that has ended.
-// It begins by storing a catalog, after which no late request of an earlier term can replace that.
-func (w *Writer) open(ctx context.Context) (*term, error) {
-	w.opening.Lock()
-	defer w.opening.Unlock()
-	if old := w.term; old != nil {
-		if old.ended() == nil {
-			return old, nil
-		}
-		old.saving.Lock() // its last save may be under way
-		defer old.saving.Unlock()
-	}
-	last := w.Catalog()
-	found, stored, err := readCatalog(ctx, w.store)
-	switch {
-	case errors.Is(err, ErrNoBackup) && last.Serial == 0:
-		found = last.Clone()
-	case errors.Is(err, ErrNoBackup):
-		return nil, fmt.Errorf("%w any more; it goes on when the store is back, or begins anew if you restart it", err)
-	case err != nil:
-		return nil, err
-	case found.Cluster != last.Cluster:
-		return nil, misfitError{fmt.Errorf("%v has a backup of cluster %s, and this is cluster %s; give each cluster a URL of its own, also one that was restored", w.store, found.Cluster, last.Cluster)}
-	case !slices.Equal(found.Recipients, last.Recipients):
-		return nil, misfitError{fmt.Errorf("the backup in %v is encrypted to %q, and that cannot change; give the same keys, or a new URL", w.store, found.Recipients)}
-	case found.Supersedes(last):
-		return nil, ErrTakenOver
-	}
-	if err := passUsedNumbers(ctx, w.store, found); err != nil {
-		return nil, err
-	}
-	found.Origin, found.Writer, found.Serial = cmp.Or(found.Origin, w.id), w.id, max(found.Serial, last.Serial)
-	w.term = &term{w: w, current: found, changes: 1, stored: stored}
-	return w.term, w.term.save(ctx)
-}
-
 // Tidy deletes what is no longer to be kept, and what crashes have left behind.
 func (w *Writer) Tidy(ctx context.Context, now time.Time) error {
 	t, err := w.open(ctx)
 	if err != nil {
 		return err
 	}
-	// The save that follows shows that this is not the spare of a later writer.
-	spare, err := w.store.Get(ctx, catalog.SpareName)
-	if err != nil && !errors.Is(err, bucket.ErrMissing) {
-		return fmt.Errorf("reading %s: %w", catalog.SpareName, err)
-	}
-	t.change(func(c *catalog.Catalog) { c.Prune(w.settings.Keep, now) })
-	if err := t.save(ctx); err != nil {
-		return err
-	}
-	saved := w.Catalog()
-	sealed, err := sealCatalog(saved) // under the catalog's name, so that it can be renamed
-	if err == nil {
-		err = w.store.Swap(ctx, catalog.SpareName, spare, sealed)
-	}
+	var saved *catalog.Catalog
+	err = t.shelf.putWithSpare(ctx, func() (*catalog.Catalog, error) {
+		t.change(func(c *catalog.Catalog) { c.Prune(w.settings.Keep, now) })
+		err := t.save(ctx)
+		saved = cmp.Or(saved, w.Catalog()) // no later one lists what this one does not
+		return w.Catalog(), err
+	})
 	if err != nil {
-		return t.end(catalog.SpareName, err)
+		return err
 	}
 	deleting, ctx := errgroup.WithContext(ctx)
 	deleting.SetLimit(inFlight)

@@ -25,21 +25,26 @@ var (
 	// ErrChanged says that a Swap did not find the old contents.
 	ErrChanged = errors.New("it is not as this process last saw it")
 	// ErrUnconditional says that a server cannot do a Swap.
-	ErrUnconditional = errors.New("the S3 server does not honour If-Match and If-None-Match on a PUT, so one slow request could set the backup back; use a server or a version that has conditional writes")
+	ErrUnconditional = errors.New("the S3 server does not honour If-Match and If-None-Match on a PUT")
+	// ErrRefused says that a server is there, and asks for the call to be repeated later.
+	ErrRefused = errors.New("the store refuses it for now")
 )
 
 // A Store has objects, whose names are paths with slashes. It is safe for concurrent use.
 //
 // Every call ends when its context does, or when it makes no progress. A call that has failed may still take effect, at any later time.
 type Store interface {
+	// Attach comes before a backup's writes. It makes a folder if there is none, and has later calls other than Get fail
+	// while its path leads to another directory, as it does when its file system is unmounted.
+	Attach(ctx context.Context) error
 	// Put is durable when it returns. After an error the object is either as it was, or whole.
 	Put(ctx context.Context, name string, data []byte) error
 	// Swap is a Put that takes effect only while the object has the old contents, or does not exist if those are nil.
-	// Only a Swap makes the folder of a new store.
 	Swap(ctx context.Context, name string, old, data []byte) error
 	// Get returns ErrMissing if there is no such object.
 	Get(ctx context.Context, name string) ([]byte, error)
 	// List gives, in order, the names after one name that have a prefix. That ends with a slash.
+	// It must show every object that was stored before the call, and has not been deleted.
 	List(ctx context.Context, prefix, after string) iter.Seq2[string, error]
 	// Delete succeeds also if there is no such object.
 	Delete(ctx context.Context, name string) error

@@ -43,6 +43,9 @@ func checkStore(t *testing.T, s Store, objects int) {
 	if _, err := s.Get(ctx, "log/absent"); !errors.Is(err, ErrMissing) {
 		t.Fatalf("an absent object gives %v", err)
 	}
+	if err := s.Attach(ctx); err != nil {
+		t.Fatal(err)
+	}
 	checkSwap(t, s)
 	var names []string
 	var putting errgroup.Group
@@ -60,7 +63,7 @@ func checkStore(t *testing.T, s Store, objects int) {
 	if got, err := open(t, s.String()).Get(ctx, "logger"); err != nil || !bytes.Equal(got, large) {
 		t.Errorf("a large object comes back as %d bytes, %v", len(got), err)
 	}
-	for after, want := range map[string][]string{"": names[1:], names[14]: names[15:], "log/002/0": names[20:], "log/999/0": nil} {
+	for after, want := range map[string][]string{"": names[1:], names[14]: names[15:], "log/002/0": names[20:], names[objects-firstPage-1]: names[objects-firstPage:], "log/999/0": nil} {
 		if got, err := list(ctx, s, "log/", after); err != nil || !slices.Equal(got, want) {
 			t.Errorf("after %q come %d names, %v; want %d", after, len(got), err, len(want))
 		}

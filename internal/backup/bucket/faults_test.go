@@ -49,7 +49,7 @@ func checkSwap(t *testing.T, s Store) {
 func TestAFolderThatIsUnmountedTakesNothing(t *testing.T) {
 	ctx, root := t.Context(), filepath.Join(t.TempDir(), "grid")
 	s := open(t, root)
-	if err := errors.Join(s.Swap(ctx, "catalog", nil, []byte("1")), os.Rename(root, root+".away")); err != nil {
+	if err := errors.Join(s.Attach(ctx), s.Swap(ctx, "catalog", nil, []byte("1")), os.Rename(root, root+".away")); err != nil {
 		t.Fatal(err)
 	}
 	for _, left := range []string{"nothing", "an empty mount point"} {

@@ -29,11 +29,24 @@ const (
 // A folder has a file for each object. It may be on a network share, which can hang or be unmounted at any moment.
 type folder struct {
 	root string
-	// home is the directory in which a Swap last succeeded. The path leads to another while the file system is unmounted.
+	// home is the directory of the last Attach. The path leads to another while the file system is unmounted.
 	home atomic.Pointer[fs.FileInfo]
 }
 
 func (f *folder) String() string { return f.root }
+
+func (f *folder) Attach(ctx context.Context) error {
+	home, err := detached(ctx, func(func()) (fs.FileInfo, error) {
+		if err := vfs.MakeDir(f.root); err != nil {
+			return nil, err
+		}
+		return os.Stat(f.root)
+	})
+	if err == nil {
+		f.home.Store(&home)
+	}
+	return err
+}
 
 // open returns the directory that the path leads to now. It fails unless that is home.
 func (f *folder) open() (*os.Root, error) {
@@ -69,13 +82,13 @@ func (f *folder) Put(ctx context.Context, name string, data []byte) error {
 // Swap takes no lock, which a paused process would hold for ever. Each call writes its file, deletes the files of any
 // other calls, compares, and renames. So of two calls, one either finds its file deleted or sees what the other stored.
 func (f *folder) Swap(ctx context.Context, name string, old, data []byte) error {
-	home, err := detached(ctx, func(moved func()) (fs.FileInfo, error) {
-		dir, err := f.openToSwap(old)
+	return runDetached(ctx, func(moved func()) error {
+		dir, err := f.open()
 		if err != nil {
-			return nil, err
+			return err
 		}
 		defer func() { _ = dir.Close() }()
-		err = replace(dir, name, 0o600, data, moved, func(own string) error {
+		return replace(dir, name, 0o600, data, moved, func(own string) error {
 			if err := removePartial(dir, func(file fs.FileInfo) bool {
 				return file.Name() != own && strings.HasPrefix(file.Name(), partialPrefix(name))
 			}); err != nil {
@@ -84,28 +97,7 @@ func (f *folder) Swap(ctx context.Context, name string, old, data []byte) error 
 			stored, err := readFile(dir.FS(), name, moved)
 			return compare(stored, err, old)
 		})
-		if err != nil {
-			return nil, err
-		}
-		return dir.Stat(".")
 	})
-	if err == nil {
-		f.home.Store(&home)
-	}
-	return err
-}
-
-// openToSwap takes any directory if there are old contents to know it by, since mounting it again can change its identity.
-func (f *folder) openToSwap(old []byte) (*os.Root, error) {
-	if old != nil {
-		return os.OpenRoot(f.root)
-	}
-	if f.home.Load() == nil {
-		if err := vfs.MakeDir(f.root); err != nil {
-			return nil, err
-		}
-	}
-	return f.open()
 }
 
 func partialPrefix(name string) string { return path.Base(name) + "@" }
@@ -257,6 +249,9 @@ func (f *folder) Delete(ctx context.Context, name string) error {
 
 // Contains reports whether a store is a folder, and a path is that one or lies within it.
 func Contains(s Store, path string) bool {
+	if p, wraps := s.(patient); wraps {
+		s = p.Store
+	}
 	f, isFolder := s.(*folder)
 	if !isFolder {
 		return false

@@ -24,15 +24,16 @@ import (
 const (
 	// tries is how often a request is made before its error is returned.
 	tries = 4
-	// probeName is the object on which a server's conditional writes are tried.
-	probeName = "probe"
+	// firstPage is how many names a listing asks for at first. Most callers want only a few, and a
+	// bucket with versions may have to pass over many deleted objects to fill a whole page.
+	firstPage = 8
 )
 
 // An s3 has its objects under a prefix of a bucket. Each is put with one request, so a crash leaves no partial upload.
 type s3 struct {
 	client              *minio.Client
 	bucket, prefix, url string
-	probed              atomic.Bool // the server has been seen to honour conditions
+	quote               atomic.Pointer[string] // what probe has found
 }
 
 // openS3 uses only the address and the keys that it is given: it has no default host, and asks no metadata service.
@@ -64,73 +65,29 @@ func openS3(u *url.URL) (Store, error) {
 	s := &s3{bucket: u.Host, prefix: strings.TrimPrefix(strings.Trim(u.Path, "/")+"/", "/")}
 	s.url = (&url.URL{Scheme: "s3", Host: s.bucket, Path: strings.TrimSuffix("/"+s.prefix, "/"), RawQuery: "endpoint=" + endpoint.Scheme + "://" + endpoint.Host + "&region=" + url.QueryEscape(region)}).String()
 	s.client, err = minio.New(endpoint.Host, &minio.Options{
-		Creds: credentials.NewStaticV4(id, secret, os.Getenv("AWS_SESSION_TOKEN")), Secure: secure, Region: region, Transport: watchedTransport{transport}, MaxRetries: tries,
+		Creds: credentials.NewStaticV4(id, secret, os.Getenv("AWS_SESSION_TOKEN")), Secure: secure, Region: region, Transport: conditionalTransport{watchedTransport{transport}}, MaxRetries: tries,
 	})
 	return s, err
 }
 
 func (s *s3) String() string { return s.url }
 
+func (s *s3) Attach(context.Context) error { return nil }
+
 func (s *s3) Put(ctx context.Context, name string, data []byte) error {
-	return s.put(ctx, name, data, func(*minio.PutObjectOptions) {})
-}
-
-// A condition is one on which a server is to store an object.
-type condition func(*minio.PutObjectOptions)
-
-func ifAbsent(o *minio.PutObjectOptions) { o.SetMatchETagExcept("*") }
-
-func ifTagged(tag string) condition { return func(o *minio.PutObjectOptions) { o.SetMatchETag(tag) } }
-
-func (s *s3) put(ctx context.Context, name string, data []byte, when condition) error {
 	// The server checks the MD5, so it stores nothing that was damaged on its way.
 	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}
-	when(&options)
 	_, err := s.client.PutObject(ctx, s.bucket, s.prefix+name, bytes.NewReader(data), int64(len(data)), options)
-	if minio.ToErrorResponse(err).StatusCode == http.StatusPreconditionFailed {
-		return ErrChanged
-	}
-	return err
+	return markRefusal(err)
 }
 
-func (s *s3) Swap(ctx context.Context, name string, old, data []byte) error {
-	if err := s.probe(ctx); err != nil {
-		return err
-	}
-	stored, tag, err := s.get(ctx, name)
-	if err := compare(stored, err, old); err != nil {
-		return err
-	}
-	when := ifTagged(tag)
-	if old == nil {
-		when = ifAbsent
-	}
-	err = s.put(ctx, name, data, when)
-	if errors.Is(err, ErrChanged) { // perhaps by an earlier try of this request, whose answer was lost
-		stored, err := s.Get(ctx, name)
-		return compare(stored, err, data)
+// markRefusal adds ErrRefused to the answers with which servers limit their load, or report a clash of two requests.
+func markRefusal(err error) error {
+	switch minio.ToErrorResponse(err).StatusCode {
+	case http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusConflict:
+		return fmt.Errorf("%w: %w", ErrRefused, err)
 	}
 	return err
-}
-
-// probe fails unless the server refuses a write on each kind of condition that does not hold.
-func (s *s3) probe(ctx context.Context) error {
-	if s.probed.Load() {
-		return nil
-	}
-	text := []byte("A backup tries conditional writes on this object.\n")
-	if err := s.Put(ctx, probeName, text); err != nil {
-		return err
-	}
-	for _, unmet := range []condition{ifAbsent, ifTagged(strings.Repeat("0", 32))} {
-		if err := s.put(ctx, probeName, text, unmet); err == nil || minio.ToErrorResponse(err).StatusCode == http.StatusNotImplemented {
-			return ErrUnconditional
-		} else if !errors.Is(err, ErrChanged) {
-			return err
-		}
-	}
-	s.probed.Store(true)
-	return nil
 }
 
 func (s *s3) Get(ctx context.Context, name string) ([]byte, error) {
@@ -152,7 +109,7 @@ func (s *s3) get(ctx context.Context, name string) (_ []byte, tag string, err er
 		if refusal := minio.ToErrorResponse(failure); refusal.Code == minio.NoSuchKey && refusal.XMLName.Local != "" {
 			return nil, "", ErrMissing
 		} else if failure != nil {
-			return nil, "", failure
+			return nil, "", markRefusal(failure)
 		}
 		if header.Get("Content-Range") == "" {
 			data.Reset()
@@ -182,13 +139,14 @@ func (s *s3) get(ctx context.Context, name string) (_ []byte, tag string, err er
 // List goes on after the last name if a page fails.
 func (s *s3) List(ctx context.Context, prefix, after string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
-		options := minio.ListObjectsOptions{Prefix: s.prefix + prefix, Recursive: true}
+		options := minio.ListObjectsOptions{Prefix: s.prefix + prefix, Recursive: true, MaxKeys: firstPage}
 		if after != "" {
 			options.StartAfter = s.prefix + after
 		}
 		var err error
-		for failures := 0; failures < tries; failures++ {
+		for given, failures := 0, 0; failures < tries; failures++ {
 			err = nil
+			paging := options.MaxKeys
 			for object := range s.client.ListObjectsIter(ctx, s.bucket, options) {
 				if err = object.Err; err != nil {
 					break
@@ -197,9 +155,16 @@ func (s *s3) List(ctx context.Context, prefix, after string) iter.Seq2[string, e
 				if !yield(strings.TrimPrefix(object.Key, s.prefix), nil) {
 					return
 				}
+				if given++; given == firstPage {
+					options.MaxKeys = 0
+					break
+				}
 			}
-			if err = cmp.Or(ctx.Err(), err); err == nil { // the library ends a listing that is called off as if it were whole
+			// The library ends a listing that is called off as if it were whole.
+			if err = cmp.Or(ctx.Err(), markRefusal(err)); err == nil && options.MaxKeys == paging {
 				return
+			} else if errors.Is(err, ErrRefused) {
+				break // the library has repeated it already
 			}
 		}
 		yield("", fmt.Errorf("listing %s: %w", prefix, err))
@@ -207,5 +172,5 @@ func (s *s3) List(ctx context.Context, prefix, after string) iter.Seq2[string, e
 }
 
 func (s *s3) Delete(ctx context.Context, name string) error {
-	return s.client.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{})
+	return markRefusal(s.client.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{}))
 }

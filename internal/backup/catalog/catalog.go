@@ -17,8 +17,11 @@ import (
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
-// Version is that of the layout of a backup.
-const Version = 1
+// The versions of a backup's layout.
+const (
+	Single   = 1 // the catalog is the object Name
+	Numbered = 2 // it is the newest Edition, or the object Name until there is one
+)
 
 // A Catalog lists all that a backup of one cluster holds.
 type Catalog struct {
@@ -129,8 +132,8 @@ func Parse(text []byte) (*Catalog, error) {
 	if err := json.Unmarshal(text, c); err != nil {
 		return nil, err
 	}
-	if c.Version != Version {
-		return nil, fmt.Errorf("it is of version %d, and this program reads version %d", c.Version, Version)
+	if c.Version != Single && c.Version != Numbered {
+		return nil, fmt.Errorf("it is of version %d, and this program reads up to version %d, so upgrade it", c.Version, Numbered)
 	}
 	if len(c.Groups) < 1 || len(c.Groups) > wire.MaxGroups || c.Map != nil && (c.Map.Roots < 1 || c.Map.Count() != len(c.Groups)) {
 		return nil, errors.New("its list of groups makes no sense")

@@ -9,8 +9,9 @@ import (
 
 // The names of a backup's objects. Those of a chain's pieces sort by their last entries.
 const (
+	// Name has the catalog of version Single, and later a Signpost.
 	Name = "catalog"
-	// SpareName is a recent copy of the catalog, which lists no object that has been deleted.
+	// SpareName is a recent copy of such a catalog, which lists no object that has been deleted.
 	SpareName = "catalog.spare"
 	// DamageName has what "backup verify" last found.
 	DamageName = "damage"

@@ -201,4 +201,9 @@ const (
 	// MQTT.
 
 	MQTTRedeliveryGuardsKept Rule = 7 // an ended subscription's position is never deleted for room if that could redeliver a command, and a gateway may have 256
+
+	// Backups. These change what a backup stores, which release 0.6.0 must be able to read until the switch.
+
+	BackupSecret     Rule = 7 // a group logs a secret, under which an encrypted backup keeps its revocations
+	NumberedCatalogs Rule = 7 // a backup stores each catalog under a new name
 )
