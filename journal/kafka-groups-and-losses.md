@@ -16,7 +16,7 @@ Only the last two were built. [A second error](#an-error-that-causes-no-jump) th
 | Hold the fetch, move the group's stored offset past the hole, and force a rejoin | One gateway's discard leaves a hole for each of its records, and each would cost a rebalance of some seconds. Passing several at once needs the last option's rule anyway. |
 | Remember at the edge who has accepted which loss | That was 0.5.0. The coordinator and the leader are different edges. |
 | Tell every client, and have its reset lead back to where it stood | [It failed](#a-design-that-failed). |
-| **The log knows each group's readers, by credential and client id** | Chosen. It costs eight bytes for a group, and one command when a fetch meets a loss. |
+| **The log knows each group's readers, by credential and client id** | Chosen. It costs eight bytes for each reader, and one command when a fetch meets a loss. |
 
 A client becomes a reader by reading the group's offsets, or by committing as a member. A client that only commits its own offsets for others to see does neither. The readers are forgotten when the last member leaves, or the last client of a group without members hangs up. They are kept when its session merely runs out, since a paused member may wake and fetch.
 
@@ -66,7 +66,7 @@ In each pair the edge gets the same certificates and the same bytes, in the same
 2. **A reader and its twin.** One connection reads a group's offset X, before a hole, and another fetches X. In one run both are a reader that assigns its own partitions. In the other, the first is a check of the lag and the second keeps its own offsets.
    That reader never reads the offset again, so it can pass the hole only by this fetch. Any error that the twin's program would see also ends kcat, or a Java program that catches nothing.
    So either every group's program fails once at each loss, or the twin is not told. The door chooses the second, and the group's position records the loss.
-   The hash adds a case: a group's ids share 64 bits, three for each, so another id can match by chance.
+   In format 6 a group's ids shared 64 bits, three for each, so with 40 readers most strangers matched. Format 7 keeps each id's whole hash, for the latest 256. One that is forgotten gets an error at a loss, which is the safe side. For the same reason the old bits are dropped at the switch, since a group that never stops would keep them for good. See `TestNoKafkaClientIsTakenForOneOfAGroupsManyReaders`.
 3. **An error that was seen.** A client gets the error at X, hangs up, and fetches X again. In one run its program ended at the error, and in the other for a reason of its own, with the error still in the library's buffer.
    If the second is told again, so is the first, which then never gets the records that remain. The edge logs and counts the error for the operator.
 

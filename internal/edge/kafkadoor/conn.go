@@ -150,7 +150,7 @@ func (c *conn) run(ctx context.Context, secure *tls.Conn) error {
 		case c.door.latest.Load().cutOff():
 			err = errCutOff
 		default:
-			c.client, c.clientID, c.id, c.askedAt = kafka.ClientBits(r.ClientID), r.ClientID, xxh3.HashString(r.ClientID), time.Now()
+			c.client, c.clientID, c.id, c.askedAt = kafka.ClientHash(r.ClientID), r.ClientID, xxh3.HashString(r.ClientID), time.Now()
 			c.refresh = sync.OnceFunc(func() { c.door.refresh(ctx) })
 			if r.Key() == kmsg.JoinGroup.Int16() { // its wait must end if the client goes away
 				_ = secure.SetReadDeadline(time.Time{})

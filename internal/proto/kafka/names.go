@@ -6,6 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -19,9 +20,14 @@ func PositionName(group, topic string) string {
 	return group + "@" + topic
 }
 
-// ClientBits returns the wire.KafkaRequest.Client for a client's id: up to three bits, chosen by its hash.
-func ClientBits(id string) uint64 {
-	hash := xxh3.HashString(id)
+// ClientHash returns the wire.KafkaRequest.Client for a client's id, from format 7 on. It is never 0.
+func ClientHash(id string) uint64 { return max(xxh3.HashString(id), 1) }
+
+// ClientIn returns what stands for a ClientHash in a format. Format 6 has only up to three bits, which the hash chooses.
+func ClientIn(format wire.Format, hash uint64) uint64 {
+	if format.Has(rule.KafkaWholeClientHashes) {
+		return hash
+	}
 	return 1<<(hash%64) | 1<<(hash>>6%64) | 1<<(hash>>12%64)
 }
 

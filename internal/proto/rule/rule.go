@@ -194,6 +194,10 @@ const (
 	FleetNamedSender Rule = 7 // a status or a cancellation may name the command's sender
 	FleetExactLines  Rule = 7 // only the number of a line of an HTTPS response shows that its command arrived
 
+	// Kafka.
+
+	KafkaWholeClientHashes Rule = 7 // a consumer group keeps each reader's whole hash, and not a union of their bits
+
 	// Revocations.
 
 	OldCertificatesRevoked Rule = 7 // an operator's revocation also covers the name's certificates that have no precedents, whatever their dates

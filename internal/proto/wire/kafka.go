@@ -54,9 +54,10 @@ type KafkaRequest struct {
 	Name, Prefix string
 	Items        []KafkaItem // by rising share
 
-	// Client stands for the Kafka client's id, as a few bits. KafkaOffsets and KafkaCommit add them to those of the group's readers.
+	// Client stands for the Kafka client's id: see kafka.ClientIn. KafkaOffsets and KafkaCommit add it to the group's readers.
 	Client uint64 `format:"6"`
-	// Left comes with KafkaOffsets when the group's last reader has left. The group then forgets all readers but those in Client, if Holder still has it.
+	// Left comes with KafkaOffsets when the group's last reader has left. If Holder still has the group, it then forgets its readers.
+	// Client is then 0, or the Bound of an earlier answer, whose readers stay.
 	Left bool `format:"6"`
 }
 
@@ -141,7 +142,7 @@ type KafkaAnswer struct {
 // From format 6 on, a commit that leaves no fetched record uncommitted may be followed by one more element for each share.
 // That is Gap if the share is still before a record that another share has committed, with the stretch up to that record.
 //
-// For KafkaOffsets, the first share's Bound has the bits of the group's readers before the request.
+// For KafkaOffsets, the first share's Bound stands for the group's readers before the request.
 //
 // KafkaResume is OK if a consumer group vouches for the Place, and otherwise NotFound. Either way
 // Bound is the lowest number from which the client or one of the credential's groups can go on, or 0 if none is known.

@@ -31,14 +31,11 @@ type Group struct {
 	Name   string      // of its position
 	Holder uint64      // whose serials its shares have
 	Used   wire.Commit // when it last changed
-	// Readers joins the wire.KafkaRequest.Client of the clients that go by the group's offsets. It is 0 before format 6.
-	// In the group without a name, it joins those of all that have been members of any group.
-	Readers uint64
+	// Readers has the clients that go by the group's offsets. It is empty before format 6.
+	// In the group without a name, it has those that have been members of any group.
+	Readers Readers
 	Shares  []Share
 }
-
-// ReadBy reports whether a client is among the readers. Clients with other ids can have the same bits.
-func (g *Group) ReadBy(client uint64) bool { return client != 0 && g.Readers&client == client }
 
 // Clone returns a copy that may be changed.
 func (g *Group) Clone() *Group {
@@ -157,7 +154,7 @@ func (t *Table) Capture(format wire.Format) func(*flat.Encoder) {
 				}
 			}
 			if format.Has(rule.KafkaLosses) {
-				e.Uint(g.Readers)
+				g.Readers.encode(e, format)
 			}
 		}
 	}
@@ -180,7 +177,7 @@ func Decode(d *flat.Decoder, format wire.Format, commit wire.Commit) (t Table) {
 			g.Shares = append(g.Shares, s)
 		}
 		if format.Has(rule.KafkaLosses) {
-			g.Readers = d.Uint()
+			g.Readers = decodeReaders(d, format)
 		}
 		if g.Count = uint16(len(g.Shares)); g.Count == 0 || i > 0 && compare(t.groups[i-1], g) >= 0 {
 			d.Fail("Kafka group %q has no shares, or is out of order", g.Name)

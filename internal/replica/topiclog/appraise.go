@@ -240,7 +240,7 @@ func (r Appraiser) Kafka() Appraisal {
 			continue
 		}
 		before := k.group(g.Name)
-		if g.Readers&^before.Readers != 0 { // the client cannot begin without this
+		if k.reads(g) && !k.reads(before) { // the client cannot begin without this
 			best.Use = max(best.Use, r.Reader().Use)
 		}
 		for _, item := range k.Items {

@@ -98,7 +98,7 @@ func (k *kafkaCall) group(name string) *offsets.Group {
 		g, _ = k.st.kafka.Find(k.source, "")
 	}
 	if g = g.Clone(); g.Name != name {
-		g.Name, g.Readers = name, 0
+		g.Name, g.Readers = name, offsets.Readers{}
 	}
 	for index, s := range g.Shares {
 		g.Shares[index] = s.At(k.st.consumers.pool.At(k.position(name, uint16(index))).position)
@@ -167,20 +167,20 @@ func (k *kafkaCall) list() {
 	for _, s := range g.Shares {
 		k.answer.Items = append(k.answer.Items, wire.KafkaPlace{Result: wire.OK, Place: wire.Place{After: s.Committed}})
 	}
-	k.answer.Items[0].Bound = wire.Commit(g.Readers)
-	readers := g.Readers
-	g.Readers |= k.Client
+	readers, format := g.Readers, k.st.entry.Format
+	k.answer.Items[0].Bound = wire.Commit(readers.Mark(format))
+	g.Readers = readers.With(format, k.Client)
 	if k.Left && k.st.consumers.at(k.position(k.Name, 0)).holder == k.Holder {
-		g.Readers = readers & k.Client
+		g.Readers = readers.BackTo(format, k.Client)
 	}
-	if k.Take || g.Readers != readers {
+	if k.Take || !g.Readers.Equal(readers) {
 		k.changed = append(k.changed, g)
 	}
 }
 
 func (k *kafkaCall) commit() {
 	g := k.group(k.Name)
-	g.Readers |= k.Client
+	g.Readers = g.Readers.With(k.st.entry.Format, k.Client)
 	if g.Holder != k.Holder {
 		g.Holder = k.Holder
 		for index := range g.Shares {
@@ -284,7 +284,7 @@ func (k *kafkaCall) resume() {
 					found.Result, found.Place = wire.OK, place
 				}
 			}
-			if after, _ := s.Resume(s.Committed); g.ReadBy(k.Client) || !k.lacks(g, item.Share, after) {
+			if after, _ := s.Resume(s.Committed); k.reads(g) || !k.lacks(g, item.Share, after) {
 				found.Bound = min(found.Bound, s.Committed)
 			}
 		}

@@ -19,16 +19,19 @@ import (
 // kafkaLossShown is how long a position counts as truncated after its group has passed over a loss.
 const kafkaLossShown = 24 * time.Hour
 
+// reads reports whether the call's client is among a group's readers.
+func (k *kafkaCall) reads(g *offsets.Group) bool { return g.Readers.Has(k.st.entry.Format, k.Client) }
+
 func (k *kafkaCall) recognize() {
 	all := k.groups()
-	read := slices.DeleteFunc(slices.Clone(all), func(g *offsets.Group) bool { return !g.ReadBy(k.Client) })
+	read := slices.DeleteFunc(slices.Clone(all), func(g *offsets.Group) bool { return !k.reads(g) })
 	unnamed, _ := k.st.kafka.Find(k.source, "")
 	for _, item := range k.Items {
 		result := wire.NotFound
 		switch {
 		case slices.ContainsFunc(read, func(g *offsets.Group) bool { return g.Shares[item.Share].Spans(item.After) }):
 			result = wire.OK
-		case len(read) > 0 || unnamed.ReadBy(k.Client):
+		case len(read) > 0 || k.reads(unnamed):
 			result = wire.Gap
 		case len(all) > 0:
 			result = wire.Conflict
@@ -45,9 +48,9 @@ func (k *kafkaCall) recognize() {
 
 // assigned keeps a member's id in the group without a name. A position would hold the log for a member that never commits.
 func (k *kafkaCall) assigned() {
-	if g, _ := k.st.kafka.Find(k.source, ""); !g.ReadBy(k.Client) {
+	if g, _ := k.st.kafka.Find(k.source, ""); !k.reads(g) {
 		g = g.Clone()
-		g.Readers |= k.Client
+		g.Readers = g.Readers.With(k.st.entry.Format, k.Client)
 		k.changed = append(k.changed, g)
 	}
 }
