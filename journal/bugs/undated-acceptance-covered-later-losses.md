@@ -15,6 +15,6 @@ Format 4 has no room for a date, so a cluster no longer serves in it, and the si
 Take two runs of 0.4.0 with such a discard, before the position is made in one and after it in the other. Once it is swept, both leave the same waiver and ledger. That was taken to show that no fix exists. An independent check, by a model, refuted it: `truncated` with *may have missed* is true in both.
 So a position now loses its undated agreement whenever any lost record may lie ahead of it.
 
-**Tests.** `TestAMarkedCursorPassesNoLossOnceLossesHaveDates`, `TestAWaiverDoesNotCoverALaterDiscardAfterTheUpgrade`, `TestAWaiverDoesNotCoverALaterDiscardThatLeftItsTopic`.
+**Tests.** `TestAMarkedCursorOfFormat4PassesNoLossOnceLossesHaveDates`, `TestAWaiverDoesNotCoverALaterDiscardAfterTheUpgrade`, `TestAWaiverDoesNotCoverALaterDiscardThatLeftItsTopic`.
 
 **Cost.** A reader that is among lost records at the switch must agree to skip them again. Once a discard is swept, format 4 no longer says when it came, or that it was no plain release. That needless `truncated` is an open bug, and these tests are expected to fail: `TestAPositionOfFormat4PassesADiscardFromBeforeItWasMade`, `TestAWaiverStillCoversEarlierReleasesAfterTheUpgrade`, and the last part of `TestAnHTTPSReaderPagesOverAnEarlierDiscardAcrossTheUpgrade`.

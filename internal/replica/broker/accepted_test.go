@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/logread"
 )
@@ -50,6 +51,9 @@ func testLossOfAHeldCommand(t *testing.T, format wire.Format) {
 		"only others' topics were deleted": {steps{upgrade, issue, tidy}, wire.OK},
 		"a discard took nothing":           {steps{upgrade, issue, discard}, wire.OK},
 	} {
+		if name == "the cluster is in format 3" && leastFormat.Has(rule.DatedHolds) {
+			continue
+		}
 		p := releasingPrimary()
 		for _, step := range story.steps {
 			step(p)

@@ -187,7 +187,7 @@ func BenchmarkChurn(b *testing.B) {
 // It reports how long Snapshot takes, the longest wait of an entry from falling
 // due to being applied, and the times to write and to load.
 func BenchmarkCheckpoint(b *testing.B) {
-	for _, c := range []struct{ gateways, sessions int }{{300_000, 60_000}, {2_000_000, 1_040_000}} {
+	for _, c := range []struct{ gateways, sessions int }{{300_000, 60_000}, {2_000_000, 1_030_000}} {
 		b.Run(fmt.Sprintf("gateways=%d/sessions=%d", c.gateways, c.sessions), func(b *testing.B) {
 			f := newFleet(c.gateways, 100_000)
 			f.held = c.sessions

@@ -10,7 +10,7 @@ import (
 
 func TestTheFirstDeviceKeepsANameUntilItIsReadmitted(t *testing.T) {
 	b := New()
-	b.enterFormat(wire.Format6)
+	b.enterFormat(max(wire.Format6, leastFormat))
 	for _, c := range []struct {
 		Binding
 		granted bool

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/topiclog"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -55,7 +56,7 @@ func golden(t *testing.T, file string, got []byte) []byte {
 }
 
 // Replicas of different builds apply one log, so the stored log must give the stored checkpoint.
-func TestGoldenLogAndCheckpoint(t *testing.T) {
+func TestGoldenLogAndCheckpointOfFormat1(t *testing.T) {
 	p := goldenPrimary()
 	var log []byte
 	for _, e := range p.log.entries {
@@ -182,7 +183,7 @@ func TestFloorWaitsForTheSweep(t *testing.T) {
 	}
 	p.commitEntry(position(wire.PositionOpen, "rest", "meters/01", end))
 	idle(200)
-	if s := p.Stats(); s.Floor != end {
+	if s := p.Stats(); s.Floor < end || s.Floor > end && !p.Format().Has(rule.ReleaseByTopic) { // or else a position holds the whole log
 		t.Fatalf("floor %d of %d, pinned by %+v", s.Floor, end, s.Pin)
 	}
 }

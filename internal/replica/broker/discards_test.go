@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/logread"
 )
@@ -222,8 +223,12 @@ func TestAReaderOfADeletedTopicIsToldThatItMayHaveMissedRecords(t *testing.T) {
 	p.commitEntry(p.operatorNow(AppendDropTopics(nil, "m/", true)))
 	p.dropLog(t)
 	p.requireRestartChangesNothing(t)
-	if _, got := p.fetchAll(t, wire.Fetch{After: after, Prefix: []byte("m/a")}); got.Result != wire.Truncated || got.Sure {
-		t.Errorf("a reader that missed nothing, which the cluster cannot know, is told %+v", got)
+	want := wire.Truncated // the cluster cannot know better
+	if p.Format().Has(rule.ListedDeletions) {
+		want = wire.OK
+	}
+	if _, got := p.fetchAll(t, wire.Fetch{After: after, Prefix: []byte("m/a")}); got.Result != want || got.Sure {
+		t.Errorf("a reader that missed nothing is told %+v", got)
 	}
 	if _, got := p.fetchAll(t, wire.Fetch{After: after, Prefix: []byte("m/")}); got.Result != wire.Truncated || !got.Sure {
 		t.Errorf("a reader that missed the last record is told %+v", got)

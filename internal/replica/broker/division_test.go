@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/topiclog"
 )
@@ -161,6 +162,9 @@ func TestALateOpenGivesWayToAFarLaterHolderIfItsSenderCanOutbidThat(t *testing.T
 		{wire.Format4, wire.MadeWhenever, wire.OK},
 		{wire.Format3, wire.MadeToOutbid, wire.OK},
 	} {
+		if !c.format.Has(rule.Outbidding) && leastFormat.Has(rule.Outbidding) {
+			continue
+		}
 		p := newPrimaryForShares()
 		p.head.Format = uint8(c.format)
 		p.expectPositioned(t, p.shareNow(wire.PositionOpen, later, 0), wire.OK)

@@ -165,7 +165,7 @@ func TestAnUpgradeWithAStopReleasesNothingUntilItIsToldOfTheRegister(t *testing.
 		p := releasingPrimary()
 		p.head.Format = uint8(old)
 		other := p.put(t, "commands/nobody/valves")
-		p.head.Format = uint8(wire.Format6)
+		p.head.Format = uint8(wire.LatestFormat)
 		command := p.put(t, "commands/gw-7/valves")
 		p.readUp(t, "audit", false, "commands/")
 		p.requireReleased(t, "commands/gw-7/valves", command, false)

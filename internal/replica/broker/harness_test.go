@@ -6,6 +6,7 @@ import (
 	"sort"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/apply"
 	"corvale.example/harrowgate/internal/replica/logread"
@@ -61,7 +62,7 @@ func (l *memoryLog) trim(floor wire.Commit) {
 // seal makes the entry that follows previous.
 func seal(previous vsr.Header, now time.Duration, numbers int, body []byte) vsr.Entry {
 	h := vsr.Header{
-		View: previous.View, Op: previous.Op + 1, Kind: vsr.KindBatch, Format: previous.Format, Clock: previous.Clock,
+		View: previous.View, Op: previous.Op + 1, Kind: vsr.KindBatch, Format: raised(wire.Format(previous.Format)), Clock: previous.Clock,
 		Time: now, Numbers: uint32(numbers), Last: previous.Last + wire.Commit(numbers),
 	}
 	return vsr.Seal(h, append(make([]byte, vsr.HeaderSize, vsr.HeaderSize+len(body)), body...))
@@ -186,4 +187,12 @@ func (b *Broker) probe() topiclog.Probe { return topiclog.NewProbe(b.topicLog) }
 func (b *Broker) positionOf(name string) Consumer {
 	page := ConsumerPage{Limit: 1, Ended: true, Wanted: func(n, _ string) bool { return n == name }}
 	return append(b.ConsumersIn(page)(), Consumer{})[0]
+}
+
+// heard returns the wire.Command.Heard of an edge that is up to date. Those of format 1 had none.
+func (p *primary) heard() wire.Commit {
+	if !p.Format().Has(rule.LateCommandChecks) {
+		return 0
+	}
+	return p.entry.Commit
 }

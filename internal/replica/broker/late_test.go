@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/limits"
 )
@@ -143,11 +144,14 @@ func TestCommandThatPredatesItsRevocationDoesNotRun(t *testing.T) {
 }
 
 func TestRevocationCannotReachIntoTheFuture(t *testing.T) {
-	const now, tomorrow = uint64(time.Hour), uint64(25 * time.Hour)
+	const tomorrow = uint64(25 * time.Hour)
 	if p := newPrimary2(nil); !errors.Is(p.commitEntry(AppendRevoke(nil, "g", tomorrow)).Err, ErrFutureRevocation) || len(p.Revocations()) > 0 {
-		t.Errorf("format 2 holds %v", p.Revocations())
+		t.Errorf("it holds %v", p.Revocations())
 	}
+}
 
+func TestARevocationOfFormat1ReachesOnlyToTheSwitch(t *testing.T) {
+	const now, tomorrow = uint64(time.Hour), uint64(25 * time.Hour)
 	p := newPrimary()
 	p.commitEntry(slices.Concat(AppendRevoke(nil, "g", tomorrow), AppendRevoke(nil, "replica-1", 7), AppendRevoke(nil, "replica-1", tomorrow)))
 	if before := p.RevokedBefore(wire.KeyOf("replica-1"), time.Unix(0, int64(now))); before >= now {
@@ -191,6 +195,9 @@ func TestUnknownCommandStopsTheBroker(t *testing.T) {
 		kind wire.Kind
 	}{{newPrimary2(nil), wire.KindBroker - 1}, {newPrimary2(nil), 200}, {newPrimary(), kindDropTopics}} {
 		p := unknown.p
+		if unknown.kind == kindDropTopics && leastFormat.Has(rule.TopicDeletion) {
+			continue
+		}
 		before, _ := p.Applied()
 		p.commitEntry(AppendRevoke((&wire.Command{Kind: unknown.kind, Body: []byte{1}}).Append(nil), "g", 1))
 		if op, _ := p.Applied(); p.Err() == nil || op != before || len(p.Revocations()) > 0 {
@@ -202,8 +209,9 @@ func TestUnknownCommandStopsTheBroker(t *testing.T) {
 func TestAClockThatIsBehindDoesNotLessenARevocation(t *testing.T) {
 	const now = uint64(24 * time.Hour)
 	p := newPrimary()
+	p.head.Clock = now / 1e6
 	p.commitEntry(AppendRevoke(nil, "before the switch", now))
-	p.head.Format, p.head.Clock = uint8(wire.Format2), now/1e6
+	p.head.Format = uint8(wire.Format2)
 	p.commitEntry(AppendRevoke(nil, "replica-1", now))
 	var checkpoint bytes.Buffer
 	if _, err := p.Snapshot().WriteTo(&checkpoint); err != nil {

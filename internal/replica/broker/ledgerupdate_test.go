@@ -18,7 +18,7 @@ func TestAFleetsFirstReleasesAreSpreadOverTheLog(t *testing.T) {
 		numbers := numbersOf(commands)
 		e := vsr.Seal(vsr.Header{
 			Parent: head.Sum, Op: head.Op + 1, Last: head.Last + wire.Commit(numbers), Numbers: uint32(numbers),
-			Time: head.Time + 2*time.Millisecond, Kind: vsr.KindBatch, Format: uint8(wire.Format6),
+			Time: head.Time + 2*time.Millisecond, Kind: vsr.KindBatch, Format: raised(wire.Format6),
 		}, append(make([]byte, vsr.HeaderSize), commands...))
 		b.Apply(e, nil)
 		head = e.Header

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/logread"
 )
@@ -163,7 +164,10 @@ func TestAFiltersReaderLacksOnlyTheTopicsThatMatch(t *testing.T) {
 func TestAnAnswersRecordsAreOfOneView(t *testing.T) {
 	p := newPrimary2(nil)
 	before := p.put(t, "a/1")
-	p.head.Format = uint8(wire.Format5)
+	hadID := p.Format().Has(rule.ViewIDs)
+	if p.head.Format = uint8(wire.Format5); hadID {
+		p.head.View++
+	}
 	first := p.put(t, "a/2")
 	p.head.Last += 1000 // as a cold start does
 	second := p.put(t, "a/3")
@@ -180,7 +184,7 @@ func TestAnAnswersRecordsAreOfOneView(t *testing.T) {
 		views = append(views, q.Answer.RecordsView())
 		q.GoOn()
 	}
-	if views[0] != 0 || views[1] == 0 || views[2] == 0 || views[1] == views[2] {
+	if (views[0] != 0) != hadID || views[0] == views[1] || views[1] == 0 || views[2] == 0 || views[1] == views[2] {
 		t.Errorf("the records' views are %x", views)
 	}
 }

@@ -107,13 +107,17 @@ func TestMQTTConnectFencesEarlierConnectionsAndLearnsTheHeldIDs(t *testing.T) {
 }
 
 func TestMQTTSessionHoldsNoMoreIDsThanItsLimit(t *testing.T) {
-	e := mqttPrimary(64).dial(t, "gw", persistent).log(wire.Registered)
-	var ids []uint16
-	for id := range uint16(wire.MaxMQTTHeld) {
-		ids = append(ids, id+1)
+	p := mqttPrimary(64)
+	e := p.dial(t, "gw", persistent).log(wire.Registered)
+	limit := wire.MQTTHeldLimit(p.Format())
+	for held := 0; held < limit; held += wire.MaxMQTTHeld {
+		var ids []uint16
+		for i := range wire.MaxMQTTHeld {
+			ids = append(ids, uint16(held+i+1))
+		}
+		e.run(e.next(wire.MQTTCommand{IDs: ids}), wire.OK, uint64(held+len(ids)))
 	}
-	e.run(e.next(wire.MQTTCommand{IDs: ids}), wire.OK, 16)
-	e.run(e.next(wire.MQTTCommand{IDs: []uint16{100}}), wire.Stale, 16)
+	e.run(e.next(wire.MQTTCommand{IDs: []uint16{5000}}), wire.Stale, uint64(limit))
 }
 
 func TestOnlyMQTTSessionsWithoutIDsAreForgotten(t *testing.T) {
@@ -123,6 +127,7 @@ func TestOnlyMQTTSessionsWithoutIDsAreForgotten(t *testing.T) {
 	holder.run(holder.next(wire.MQTTCommand{IDs: []uint16{1}}), wire.OK, 1)
 	p.dial(t, "idle", persistent).log(wire.Registered)
 	for i := range 5 {
+		p.now += mqttsessions.Vanished // so none counts as connected
 		p.dial(t, fmt.Sprint("other", i), persistent).log(wire.Registered)
 	}
 	if n := p.Stats().MQTTSessions; n != 2 {
@@ -134,7 +139,7 @@ func TestOnlyMQTTSessionsWithoutIDsAreForgotten(t *testing.T) {
 	}
 }
 
-func TestACredentialHasFewMQTTSessions(t *testing.T) {
+func TestInFormat3ACredentialHasFewMQTTSessions(t *testing.T) {
 	p := mqttPrimary(64)
 	for client := range uint64(3 * wire.MaxMQTTClients) {
 		p.dial(t, "gw", wire.MQTTCommand{Client: client, Clean: true}).log(wire.Registered)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/mqttsessions"
 )
@@ -21,7 +22,11 @@ func TestAnMQTTCheckFailsForAReplacedConnectionAndNotForAForgottenCleanOne(t *te
 	replaced.run(replaced.check(clean), wire.SessionEnded, 0)
 
 	forgotten := p.dial(t, "screen", clean).log(wire.Registered)
-	for client := range uint64(wire.MaxMQTTClients) {
+	seats := uint64(wire.MaxMQTTClients)
+	if p.Format().Has(rule.MQTTPersistentStay) {
+		seats = wire.MaxMQTTSeats
+	}
+	for client := range seats {
 		p.now += time.Second
 		p.dial(t, "screen", wire.MQTTCommand{Client: 2 + client, Clean: true}).log(wire.Registered)
 	}
@@ -38,10 +43,18 @@ func TestAnMQTTSessionThatIsCheckedIsNotAbandoned(t *testing.T) {
 		readers = append(readers, e)
 	}
 	p.now += mqttsessions.Abandoned
-	for i, e := range readers {
-		e.run(e.check(wire.MQTTCommand{Client: 100 + uint64(i), Persistent: true}), wire.OK, 0)
+	checkAll := func() {
+		for i, e := range readers {
+			e.run(e.check(wire.MQTTCommand{Client: 100 + uint64(i), Persistent: true}), wire.OK, 0)
+		}
 	}
-	p.dial(t, "billing", persistent).log(wire.Refused)
+	checkAll()
+	want := wire.Refused
+	if p.Format().Has(rule.MQTTPersistentStay) {
+		want = wire.Registered // in a further seat
+	}
+	p.dial(t, "billing", persistent).log(want)
+	checkAll()
 }
 
 func TestAnOustedMQTTConnectionLearnsWhetherItsLastCommandRan(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/lab/knownbug"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/mqttsessions"
 )
@@ -118,7 +119,11 @@ func TestAConnectedMQTTPublisherOutlastsSubscribersThatAreLongGone(t *testing.T)
 		subscribe(200+client, math.MaxUint32) // and it leaves
 	}
 	meter.run(meter.check(persistent), wire.OK, 0)
-	if sessions := p.Stats().MQTTSessions; sessions != wire.MaxMQTTClients+2 {
+	want := wire.MaxMQTTClients + 2
+	if p.Format().Has(rule.MQTTPersistentStay) {
+		want = 2 * wire.MaxMQTTClients // with its extra ones
+	}
+	if sessions := p.Stats().MQTTSessions; sessions != want {
 		t.Errorf("the gateway has %d sessions", sessions)
 	}
 }

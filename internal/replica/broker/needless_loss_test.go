@@ -71,7 +71,7 @@ func TestAPositionOfFormat4IsToldAgainOfADiscardFromBeforeItWasMade(t *testing.T
 	p := withADiscard(t)
 	opened := p.positionAt(t, wire.PositionOpen, "all", wire.Place{})
 	p.forgetDiscards(t)
-	p.upgradeTo(wire.Format6)
+	p.upgradeTo(wire.LatestFormat)
 	if _, got := p.fetchAll(t, wire.Fetch{After: opened.Commit, Made: opened.Made, Reader: wire.ReaderOf(wire.KeyOf("r"))}); got.Result != wire.Truncated {
 		t.Errorf("it gets %+v", got)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -32,6 +33,7 @@ type trial struct {
 	positions map[string]trialPosition
 	limited   bool // an age or size limit is set
 	floor     wire.Commit
+	released  map[wire.Commit]bool
 }
 
 type trialGateway struct {
@@ -153,7 +155,9 @@ func (x *trial) consume(t *rapid.T) {
 		p.Commit = x.head.Last - wire.Commit(min(back, uint64(x.head.Last)))
 	}
 	var a wire.Positioned
-	if err := a.Decode(wire.Frame(x.commitEntry(command("reader", wire.KindPosition, p.Append(nil)).Append(nil)).Answers).Body()); err != nil || a.Result != wire.OK {
+	cmd := command("reader", wire.KindPosition, p.Append(nil))
+	cmd.Heard = x.heard()
+	if err := a.Decode(wire.Frame(x.commitEntry(cmd.Append(nil)).Answers).Body()); err != nil || a.Result != wire.OK {
 		t.Fatalf("%+v: %+v, %v", p, a, err)
 	}
 	if x.positions[name] = (trialPosition{string(p.Prefix), a.Commit}); p.Op == wire.PositionDelete {
@@ -173,8 +177,13 @@ func (x *trial) read(t *rapid.T) {
 	}
 	for _, b := range []*Broker{x.Broker, x.backup} {
 		var want []string
-		wantResult := wire.OK
+		wantResult, byTopic, mayLack := wire.OK, b.Format().Has(rule.ReleaseByTopic), false
 		for _, r := range x.records {
+			if byTopic && !bytes.HasPrefix(r.Topic, request.Prefix) {
+				continue
+			}
+			// The ledger knows a topic's first and last released records, and not always where those between them lie.
+			mayLack = mayLack || byTopic && r.Commit <= b.Floor() && request.After != 0 && request.After < min(b.Floor(), b.topicLog.View().Ledger.Released(r.Topic))
 			if r.Commit > request.After && r.Commit <= b.Floor() && request.After != 0 {
 				want, wantResult = nil, wire.Truncated
 				break
@@ -190,6 +199,9 @@ func (x *trial) read(t *rapid.T) {
 		var got []string
 		for _, r := range records {
 			got = append(got, describeRecord(r))
+		}
+		if mayLack && result == wire.Truncated {
+			want, wantResult = nil, wire.Truncated
 		}
 		if result != wantResult || !slices.Equal(got, want) {
 			t.Fatalf("got %v %.70q\nwant %v %.70q", result, got, wantResult, want)
@@ -213,20 +225,26 @@ func (x *trial) checkFloor(t *rapid.T) {
 	if floor < x.floor {
 		t.Fatalf("the floor fell from %d to %d", x.floor, floor)
 	}
+	remaining := x.RemainingThrough(x.entry.Commit)
 	for _, r := range x.records {
-		if r.Commit <= x.floor || r.Commit > floor || x.limited {
+		released := r.Commit <= floor
+		if x.Format().Has(rule.ReleaseByTopic) {
+			released = released || !slices.ContainsFunc(remaining, func(t Remaining) bool { return t.Topic == string(r.Topic) && t.First <= r.Commit })
+		}
+		if !released || x.released[r.Commit] || x.limited {
 			continue
 		}
+		x.released[r.Commit] = true
 		covered := false
 		for name, p := range x.positions {
 			if strings.HasPrefix(string(r.Topic), p.prefix) {
 				if covered = true; p.commit < r.Commit {
-					t.Fatalf("floor %d passed record %d, which %s has yet to read", floor, r.Commit, name)
+					t.Fatalf("at floor %d, it has released record %d, which %s has yet to read", floor, r.Commit, name)
 				}
 			}
 		}
 		if !covered {
-			t.Fatalf("floor %d passed record %d of %s, which nobody follows", floor, r.Commit, r.Topic)
+			t.Fatalf("at floor %d, it has released record %d of %s, which nobody follows", floor, r.Commit, r.Topic)
 		}
 	}
 	x.floor = floor
@@ -237,7 +255,7 @@ func (x *trial) checkFloor(t *rapid.T) {
 func TestReadersSeeExactlyWhatWasApplied(t *testing.T) {
 	var released, voided int
 	property := func(t *rapid.T) {
-		x := &trial{primary: newPrimary(), backup: New(), offsets: map[string]uint64{}, positions: map[string]trialPosition{}}
+		x := &trial{primary: newPrimary(), backup: New(), offsets: map[string]uint64{}, released: map[wire.Commit]bool{}, positions: map[string]trialPosition{}}
 		limits := Limits{
 			Sessions: 2, Lease: 3 * time.Second, Receipts: rapid.IntRange(0, 2).Draw(t, "receipts"), Topics: 5,
 			KeepBytes: rapid.SampledFrom([]int64{0, 2000, 1 << 30}).Draw(t, "keep"),

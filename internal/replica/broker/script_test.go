@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -29,6 +30,9 @@ func TestScripts(t *testing.T) {
 		}
 		for _, story := range strings.Split("\n"+string(text), "\n== ")[1:] {
 			title, steps, _ := strings.Cut(story, "\n")
+			if leastFormat != 0 && strings.Contains(title, "format 1") {
+				continue
+			}
 			t.Run(strings.TrimSuffix(filepath.Base(file), ".txt")+"/"+title, func(t *testing.T) {
 				s := &script{T: t, primary: newPrimary(), backup: New(), since: map[string]wire.Commit{}, sessions: map[string]wire.SessionID{}}
 				s.commitEntry(AppendInitialLimits(nil, DefaultLimits()))
@@ -165,7 +169,7 @@ func (s *script) command() []byte {
 	case "limits", "initial-limits":
 		return s.configure(verb == "initial-limits")
 	case "barrier":
-		if s.Format() < wire.Format2 { // a stored log has it as the close of a session that never was
+		if !s.Format().Has(rule.Barriers) { // a stored log has it as the close of a session that never was
 			return (&wire.Command{Kind: wire.KindClose, Body: wire.Frame((&wire.Close{Session: 1<<64 - 1}).Append(nil)).Body()}).Append(nil)
 		}
 		return (&wire.Command{Kind: wire.KindBarrier}).Append(nil)
@@ -183,6 +187,7 @@ func (s *script) command() []byte {
 		return AppendDropConsumer(nil, s.args[1], "")
 	}
 	c := s.clientCommand(s.args[0], s.args[1], s.args[2])
+	c.Heard = s.heard()
 	c.Denied, c.Priority = uint16(s.number(s.options["denied"])), s.options["priority"] != ""
 	return c.Append(nil)
 }

@@ -18,7 +18,7 @@ func sweptTopics(from wire.Commit, topics int) *Broker {
 		numbers := numbersOf(commands)
 		e := vsr.Seal(vsr.Header{
 			Parent: head.Sum, Op: head.Op + 1, Last: head.Last + wire.Commit(numbers), Numbers: uint32(numbers),
-			Time: head.Time + time.Second, Kind: vsr.KindBatch, Format: uint8(wire.Format4),
+			Time: head.Time + time.Second, Kind: vsr.KindBatch, Format: raised(wire.Format4),
 		}, append(make([]byte, vsr.HeaderSize), commands...))
 		b.Apply(e, nil)
 		head = e.Header

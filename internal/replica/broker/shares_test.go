@@ -36,6 +36,9 @@ func TestAFewGatewaysCannotUseUpTheTopics(t *testing.T) {
 		t.Errorf("%d topics are left, though all have retained records", left)
 	}
 	p.commitEntry(p.operatorNow(AppendDropTopics(nil, "greedy", true)))
+	for p.Deleting() {
+		p.commitEntry(nil)
+	}
 	p.requireRestartChangesNothing(t)
 	if left, made := p.Stats().Topics, p.makeTopics(t, "importer", limit); left != fleet || made != topiclog.FirstTopics+limit/4 {
 		t.Errorf("%d topics were left, and then one gateway could make %d", left, made)

@@ -11,7 +11,7 @@ import (
 func TestABranchInASkipOutlastsACheckpoint(t *testing.T) {
 	b, head := New(), vsr.Header{}
 	apply := func(last wire.Commit, command []byte) {
-		e := vsr.Seal(vsr.Header{Parent: head.Sum, Op: head.Op + 1, Last: last, Numbers: 1, Kind: vsr.KindBatch, Format: uint8(wire.Format4)},
+		e := vsr.Seal(vsr.Header{Parent: head.Sum, Op: head.Op + 1, Last: last, Numbers: 1, Kind: vsr.KindBatch, Format: raised(wire.Format4)},
 			append(make([]byte, vsr.HeaderSize), command...))
 		b.Apply(e, nil)
 		head = e.Header
@@ -34,7 +34,7 @@ func TestABranchInASkipOutlastsACheckpoint(t *testing.T) {
 
 func TestTheUnsureNumbersOfASkipOutlastACheckpoint(t *testing.T) {
 	b := New()
-	first := vsr.Seal(vsr.Header{Op: 1, Last: 100, Numbers: 1, Kind: vsr.KindBatch, Format: uint8(wire.Format4)},
+	first := vsr.Seal(vsr.Header{Op: 1, Last: 100, Numbers: 1, Kind: vsr.KindBatch, Format: raised(wire.Format4)},
 		AppendDisown(make([]byte, vsr.HeaderSize)))
 	b.Apply(first, nil)
 	const rosterBytes = 25 * vsr.MaxReplicas

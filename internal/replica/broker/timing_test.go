@@ -71,7 +71,7 @@ func TestFormat4LimitsNoDeadline(t *testing.T) {
 
 func TestAFarDeadlineIsTakenUnlessTheLogMayHaveGoneBack(t *testing.T) {
 	p := newPrimary2(nil)
-	p.upgradeTo(wire.Format6)
+	p.upgradeTo(wire.LatestFormat)
 	far := p.head.Clock + millis(wire.ClockJump)
 	if got := p.refusalOf(t, far); got != 0 {
 		t.Errorf("it got reason %d", got)
@@ -87,7 +87,7 @@ func TestAFarDeadlineIsTakenUnlessTheLogMayHaveGoneBack(t *testing.T) {
 func refusalAfterAJump(t *testing.T, ahead time.Duration) uint64 {
 	p := newPrimary2(nil)
 	p.upgradeTo(wire.Format5)
-	p.upgradeTo(wire.Format6)
+	p.upgradeTo(wire.LatestFormat)
 	deadline := p.head.Clock + millis(ahead)
 	p.head.Clock += millis(wire.ClockJump)
 	p.retime(func(t *Timing) { t.Skipped = wire.ClockJump })
@@ -108,7 +108,7 @@ func TestAFarDeadlineIsTakenAfterTheUpgradesJumpAlone(t *testing.T) {
 	}
 	p.upgradeTo(wire.Format4)
 	earlier := p.head.Clock + millis(wire.MaxDeadline)
-	p.upgradeTo(wire.Format6)
+	p.upgradeTo(wire.LatestFormat)
 	jump()
 	if got := p.refusalOf(t, p.head.Clock+millis(wire.ClockJump)); got != 0 {
 		t.Errorf("it got reason %d", got)
@@ -139,7 +139,7 @@ func TestAJumpEndsOnlyTheDeadlinesThatLieWithinIt(t *testing.T) {
 // See journal/bugs/old-outbox-with-far-deadlines-was-emptied.md.
 func TestAGroupThatHasGoneBackSaysThatItCannotJudgeAFarDeadline(t *testing.T) {
 	p := newPrimary2(nil)
-	p.upgradeTo(wire.Format6)
+	p.upgradeTo(wire.LatestFormat)
 	p.commitEntry(AppendPutBack(nil, PutBack{Shared: 1, Seen: 2}))
 	p.commitEntry(AppendConfirmDisks(nil))
 	if got := p.refusalOf(t, p.head.Clock+millis(6*24*time.Hour)); got != 0 {

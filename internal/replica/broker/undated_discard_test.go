@@ -21,7 +21,7 @@ func TestAWaiverDoesNotCoverALaterDiscardThatLeftItsTopic(t *testing.T) {
 	opened := p.positionAt(t, wire.PositionOpen, "all", wire.Place{})
 	discard("b/1")
 	p.forgetDiscards(t)
-	p.upgradeTo(wire.Format6)
+	p.upgradeTo(wire.LatestFormat)
 	if got, last := p.fetchAll(t, wire.Fetch{After: opened.Commit, Made: opened.Made, Reader: wire.ReaderOf(wire.KeyOf("r"))}); last.Result != wire.Truncated {
 		t.Errorf("the reader that was to get both records of b/1 goes on, with %q", got)
 	}

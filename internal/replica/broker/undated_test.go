@@ -85,7 +85,7 @@ func TestAMarkedCursorPassesNoLossOnceLossesHaveDates(t *testing.T) {
 		t.Errorf("in format 4 it gets %+v", last)
 	}
 	p.commitEntry(p.operatorNow(AppendDropTopics(nil, "b/", true)))
-	p.upgradeTo(wire.Format6)
+	p.upgradeTo(wire.LatestFormat)
 	if _, last := p.fetchAll(t, marked); last.Result != wire.Truncated {
 		t.Errorf("after another discard it gets %+v", last)
 	}
@@ -116,7 +116,7 @@ func TestAWaiverDoesNotCoverALaterDiscardAfterTheUpgrade(t *testing.T) {
 		p.commitEntry(p.operatorNow(AppendDropTopics(nil, "b/", true)))
 		p.forgetDiscards(t)
 		p.upgradeTo(first)
-		p.upgradeTo(wire.Format6)
+		p.upgradeTo(wire.LatestFormat)
 		if _, last := p.fetchAll(t, wire.Fetch{After: opened.Commit, Made: opened.Made, Reader: wire.ReaderOf(wire.KeyOf("r"))}); last.Result != wire.Truncated {
 			t.Errorf("by way of format %d, the reader that was to get b/1 gets %+v", first, last)
 		}
@@ -129,7 +129,7 @@ func TestAWaiverOfFormat4CoversNoReleaseAfterTheUpgrade(t *testing.T) {
 	p.commitEntry(position(wire.PositionOpen, "x", "b/", commits[1]))
 	p.pass(time.Second)
 	opened := p.positionAt(t, wire.PositionOpen, "all", wire.Place{})
-	p.upgradeTo(wire.Format6)
+	p.upgradeTo(wire.LatestFormat)
 	if got, last := p.fetchAll(t, wire.Fetch{After: opened.Commit, Made: opened.Made, Reader: wire.ReaderOf(wire.KeyOf("r"))}); last.Result != wire.Truncated {
 		t.Errorf("a reader that began after b/1 had gone gets %q and %+v", got, last)
 	}
