@@ -81,6 +81,9 @@ func (cs *commands) accept(conn *Conn, r *Request, asker Asker) *command {
 
 func (cred *credential) count(cmd *command) {
 	cred.pending++
+	if cmd.kind == wire.KindPosition {
+		cmd.conn.positions++
+	}
 	cred.pendingWrites += int(cmd.writes)
 	if cmd.writes > 0 {
 		cred.link(cmd)
@@ -94,6 +97,9 @@ func (cs *commands) finish(cmd *command) {
 	cred := cmd.conn.credential
 	cred.inFlight.clear(cmd.slots)
 	cred.pending--
+	if cmd.kind == wire.KindPosition {
+		cmd.conn.positions--
+	}
 	cred.pendingWrites -= int(cmd.writes)
 	cred.unlink(cmd)
 	cred.pendingBytes -= cmd.size

@@ -81,6 +81,7 @@ type Core struct {
 	lastConn         uint64
 
 	scouts    scouts
+	trouble   trouble
 	sequencer sequencer
 	admission admission
 	commands  commands
@@ -144,6 +145,7 @@ func (c *Core) Receive(now time.Duration, conn *Conn, r *Request, asker Asker) (
 	if c.groupCount() > 1 && !c.applyGroupRules(now, conn, r, asker, &out) {
 		return out
 	}
+	c.noteRequest(now, conn)
 	switch r.frameType {
 	case wire.TypePing:
 		if !c.silent(now, conn) {
@@ -183,6 +185,8 @@ func (c *Core) command(now time.Duration, conn *Conn, r *Request, asker Asker) (
 	switch {
 	case r.forbidden:
 		asker.Answer(&wire.Positioned{ID: r.id, Result: wire.Forbidden})
+	case r.kind == wire.KindPosition && !c.Uplink.InTouch(now):
+		c.commands.retryLater(now, conn, asker, &r.summary, 0)
 	case cred.inFlight.covers(now, conn, r):
 		c.stats.RetriesDropped++
 		out.Repeat, out.Pause = true, cred.account.chargeChatter(now)
@@ -240,6 +244,8 @@ func (c *Core) accept(now time.Duration, conn *Conn, r *Request, asker Asker) Ou
 // Tick releases early arrivals whose predecessors never came, tells waiting
 // registrations that they still wait, and reaps silent connections.
 func (c *Core) Tick(now time.Duration) {
+	c.Uplink.Tick(now)
+	c.watchTrouble(now)
 	c.commands.queue.cohorts.review(now)
 	c.tickVisits(now)
 	for {
@@ -251,6 +257,7 @@ func (c *Core) Tick(now time.Duration) {
 		c.timers.remove(cred)
 		c.sequencer.expire(now, cred)
 		c.admission.expire(now, cred)
+		c.dismiss(now, cred)
 		c.reap(now, cred)
 	}
 }

@@ -26,9 +26,9 @@ const (
 	recordSize  = 16 << 10
 	byteTime    = 400 * time.Microsecond
 
-	// A client leaves any edge that has answered no write for longestStay. Before harrowgate/5,
+	// A client leaves any edge that has answered no write for longestStall. Before harrowgate/5,
 	// each pong during a repeat of a large window starts that time anew, so the edge must end it.
-	longestStay = 30 * time.Second
+	longestStall = 30 * time.Second
 
 	maxScouts = 8 // in a round; each makes about two handshakes
 )
@@ -51,9 +51,9 @@ func (c *Core) silent(now time.Duration, conn *Conn) bool {
 	case outlook == uplink.AsGood:
 		c.scouts = scouts{}
 		return false
-	case outlook == uplink.Worse || c.scouts.proven && now < c.scouts.until:
+	case outlook == uplink.Worse || outlook == uplink.Slower || c.scouts.proven && now < c.scouts.until:
 		return true
-	case doubted > longestStay && conn.identity.Speaks < wire.Format5 && conn.credential.pendingBytes > smallWindow:
+	case doubted > longestStall && conn.identity.Speaks < wire.Format5 && conn.credential.pendingBytes > smallWindow:
 		return true
 	}
 	s := &c.scouts
@@ -101,10 +101,12 @@ func (s *scouts) closed(now time.Duration, conn *Conn) {
 
 func (s *scouts) prove(now time.Duration) { s.proven, s.until = true, now+10*scoutTime }
 
-// checkWelcome refuses a gateway's new connection unless this edge is as good as any.
+// checkWelcome refuses a gateway's new connection unless this edge is as good as any, or knows of a sound one.
+// A gateway takes a refusal for a sign that all edges are in trouble, and may dial no other for half a minute.
+// One that is greeted, and then dismissed, dials at once.
 func (c *Core) checkWelcome(now time.Duration, identity *Identity, terms *Terms) *wire.Error {
 	outlook, _ := c.Uplink.Outlook(now)
-	if outlook == uplink.AsGood || identity.Role != Gateway || terms.ConnectionCost == 0 {
+	if outlook == uplink.AsGood || c.Uplink.HasBetterRival() || identity.Role != Gateway || terms.ConnectionCost == 0 {
 		return nil
 	}
 	return &wire.Error{Code: wire.CodeBusy, Text: c.Uplink.Ready(now).Error()}

@@ -89,12 +89,12 @@ func TestAnOldGatewayWithALargeWindowIsSentAwayThoughNoScoutLeaves(t *testing.T)
 	g := o.fleet[len(o.fleet)-1]
 	g.submitWrites(1, writeOf("t", string(make([]byte, 20_000))))
 	for began := o.now; !slices.Contains(o.ping(), g); {
-		if o.now-began > longestStay+time.Second {
+		if o.now-began > longestStall+time.Second {
 			t.Fatal("its pings are still answered")
 		}
 		g.submitWrites(1, writeOf("t", string(make([]byte, 20_000))))
 	}
-	if o.now < longestStay {
+	if o.now < longestStall {
 		t.Errorf("it was sent away at %v", o.now)
 	}
 }

@@ -45,7 +45,7 @@ func (c *Core) Cluster(now time.Duration) reads.Cluster {
 	cluster.Revoked, c.newlyRevoked = c.newlyRevoked, nil
 	for i := range cluster.Replicas {
 		if s, serves := c.Uplink.Serving(now, i); serves {
-			cluster.Replicas[i] = reads.Replica{Serves: true, Primary: s.Primary, Commit: s.Commit, Load: s.Load, Withheld: s.Withheld}
+			cluster.Replicas[i] = reads.Replica{Serves: true, Primary: s.Primary, Commit: s.Commit, Load: s.Load, Withheld: s.Withheld, Unfit: c.Uplink.Unfit(now, i)}
 		}
 	}
 	return cluster

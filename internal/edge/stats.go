@@ -42,6 +42,7 @@ type Stats struct {
 	Throttled      uint64 `json:"throttled"`
 	BadFrames      uint64 `json:"bad_frames"`
 	Reaped         uint64 `json:"reaped"`
+	Dismissed      uint64 `json:"dismissed"`
 
 	// Unsplittable lists the readers that a split would stop.
 	Unsplittable []Unsplittable `json:"unsplittable,omitempty"`

@@ -17,7 +17,7 @@ func (c *Core) Wait(now time.Duration, identity *Identity) *wire.Wait {
 		return nil
 	}
 	outlook, _ := c.Uplink.Outlook(now)
-	if outlook == uplink.Worse || outlook == uplink.AsGood && c.Uplink.Commit() != 0 {
+	if c.Uplink.Outdone(now) || outlook == uplink.AsGood && c.Uplink.Commit() != 0 {
 		return nil
 	}
 	if err := c.Uplink.Ready(now); err != nil {

@@ -58,6 +58,10 @@ func (w *world) take() (batches []wire.Batch) {
 			frames = rest
 			continue
 		}
+		if err == nil && frame.Type() == wire.TypePathTest {
+			frames = rest
+			continue
+		}
 		var batch wire.Batch
 		if err != nil || batch.Decode(frame.Body()) != nil || batch.View != w.view {
 			w.t.Fatalf("bad batch %+v in view %d: %v", batch, w.view, err)

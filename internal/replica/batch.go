@@ -30,12 +30,13 @@ type Request struct {
 	survey wire.Survey
 	copy   copyRequest
 	demand *wire.Demand
+	test   *wire.PathTest
 }
 
 // Parse checks a frame, which r then aliases. It needs no Node, so a host can
 // call it beside one.
 func (r *Request) Parse(frame wire.Frame) (err error) {
-	r.demand, r.batch = nil, wire.Batch{} // the last batch aliases a buffer that may have been reused
+	r.demand, r.test, r.batch = nil, nil, wire.Batch{} // the last batch aliases a buffer that may have been reused
 	err = r.read.Parse(frame)
 	if r.read.Reads() {
 		return err
@@ -52,6 +53,9 @@ func (r *Request) Parse(frame wire.Frame) (err error) {
 	case wire.TypeDemand:
 		r.demand = new(wire.Demand)
 		return r.demand.Decode(frame.Body())
+	case wire.TypePathTest:
+		r.test = new(wire.PathTest)
+		return r.test.Decode(frame.Body())
 	default:
 		return fmt.Errorf("%w: an edge cannot send frame type %d", wire.ErrMalformed, frame.Type())
 	}
@@ -80,6 +84,10 @@ func (n *Node) Receive(from *Edge, r *Request) error {
 		n.takeCopy(from, &r.copy)
 		return nil
 	}
+	if r.test != nil {
+		n.edges.takePathTest(n.host.Now(), from, r.test)
+		return nil
+	}
 	if r.demand != nil {
 		from.demand = newDemand(n.host.Now(), r.demand)
 		return nil
@@ -88,7 +96,7 @@ func (n *Node) Receive(from *Edge, r *Request) error {
 	if t == nil || vsr.View(b.View) != t.view {
 		return nil // the edge sends it again when it hears of the next view
 	}
-	n.noteBatch(from, len(b.Commands))
+	n.noteBatch(from)
 	switch {
 	case b.Probe:
 		return n.peek(from, b, nil, (*broker.Broker).Probe)

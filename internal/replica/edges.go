@@ -30,6 +30,7 @@ type Edge struct {
 	pinged      bool
 	firstHeard  wire.Commit // what it had heard of before this link
 	fitness     fitness
+	path        pathTests
 	revocations wire.Commit // it has those through this commit number
 	recalled    int         // and so many of Node.recalled
 	behind      bool        // it lacks too many to be sent at once
@@ -51,7 +52,6 @@ type edges struct {
 	told       role
 	due        time.Duration
 	leaderless bool // as of the last announcement
-	complaint  complaint
 
 	ordinary, priority rota
 }
@@ -141,6 +141,7 @@ func (n *Node) announce() {
 	for _, e := range s.list {
 		n.tell(e)
 		n.tellCopyCount(e)
+		s.reportPathIfDue(n.host.Now(), e)
 	}
 }
 

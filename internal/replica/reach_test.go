@@ -30,32 +30,14 @@ func (c *cluster) connectAll() (toPrimary *link) {
 	return toPrimary
 }
 
-func TestOnlyALargeBatchOutweighsAnEdgesComplaint(t *testing.T) {
-	for name, size := range map[string]int{"the other edge is idle": 0, "it brings a small write": 10, "it brings a large write": 3000} {
-		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, nil)
-			first, other := c.primary(), c.connectAll()
-			c.complain(first, 2*time.Second)
-			if size > 0 {
-				expect(t, "the write", other.write("gateway", 1, size), wire.Applied)
-			}
-			c.complain(first, 4*time.Second)
-			expect(t, "the primary waits for the gateways to move", c.primary() == first, true)
-			c.complain(first, 20*time.Second)
-			expect(t, "the primary stays", c.primary() == first, size > largeBatch)
-		})
-	}
-}
-
-func TestAPrimaryThatNoEdgeReachesGivesWayToOneInDoubt(t *testing.T) {
+func TestAPrimaryGivesWayOnlyIfEveryEdgeCallsItsPathUnfit(t *testing.T) {
 	c := newCluster(t, nil)
-	first, heir := c.primary(), c.nodes[c.backup(1)]
-	l := c.connect(first)
-	c.connect(heir)
-	c.complain(heir, 10*time.Second)
-	first.Disconnect(l.edge)
-	c.complain(heir, 2*time.Second)
-	expect(t, "the backup leads", c.primary() == heir, true)
+	first, other := c.primary(), c.connectAll()
+	c.complain(first, 20*time.Second)
+	expect(t, "the primary stays while one edge reaches it", c.primary() == first, true)
+	first.Disconnect(other.edge)
+	c.complain(first, 2*time.Second)
+	expect(t, "the primary stays once none does", c.primary() == first, false)
 }
 
 func TestNoLeaseRunsOutWhileEachPrimaryInTurnIsFoundUnfit(t *testing.T) {

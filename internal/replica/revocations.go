@@ -20,7 +20,7 @@ const (
 func (n *Node) Ping(e *Edge, heard wire.Commit) {
 	first := !e.pinged
 	n.noteNumber(heard)
-	n.notePing(e)
+	e.fitness.notePing()
 	e.pinged = true
 	if first {
 		e.firstHeard = heard

@@ -6,8 +6,8 @@
 
 **Cause.** Only an edge with a stuck batch calls its path unfit, and any one link that was not called so counted as reaching the primary.
 
-**Fix.** `replica/reach.go`: a replica is in doubt once an edge has complained for 8 s and no other has brought a batch of over 1,500 bytes since. It gives way to one that is not. A spare bit of the beat says so; earlier versions ignore it.
+**First fix.** A replica was in doubt once an edge had complained for 8 s and no other had brought a batch of over 1,500 bytes since. Writes waited 12 s. If the fault was one edge's own, each replica led in turn.
 
-**Test.** `TestOnlyALargeBatchOutweighsAnEdgesComplaint`.
+**Fix.** Every edge [tests its paths with large packets](../half-working-paths.md), so an idle one knows too. The doubt is gone.
 
-**Cost.** Writes wait for 12 s in this fault. If the fault is one edge's own, and no large batch passes through the others, each replica leads in turn, and may again every five minutes. A path that passes 1,500 bytes and loses larger packets can still be taken for sound.
+**Test.** `TestAnIdleEdgeFindsThatItsPathLosesLargePacketsAndThatItHasHealed`.

@@ -5,4 +5,5 @@
 - **Cause:** Edges went on calling the other replicas unfit for five minutes, so the primary found nobody to give way to.
 - **Fix:** An edge that has heard no primary for 2 s withdraws all such marks.
 - **Test:** `TestAPrimaryThatNoEdgeHearsGivesWayToAReplicaThatWasUnfit` in `internal/lab/sim`.
-- **Cost:** That handover takes up to 2 s longer than it does without marks. A primary that is only slow still does not give way to a marked replica.
+- **Cost:** That handover takes up to 2 s longer than it does without marks.
+- **Since then** a mark also ends when [the path passes its tests](../half-working-paths.md), within 32 s of its healing.

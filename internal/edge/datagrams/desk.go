@@ -229,7 +229,7 @@ func (d *Desk) hold(now time.Duration, k *asker) {
 		return
 	}
 	k.conn.HeldUntil = now + edge.TickInterval
-	if k.conn.Core().Uplink.InTouch(now) {
+	if up := k.conn.Core().Uplink; up.InTouch(now) && !up.Outdone(now) {
 		d.Held++
 		d.stage(k, word(wire.TypeHeld))
 	} else {

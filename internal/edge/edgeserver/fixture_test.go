@@ -129,6 +129,8 @@ func (c *cluster) serveLink(conn net.Conn, index int) {
 				reply = append(c.state(index), reply...) // as a replica does when positions come and go
 			}
 		case frame.Type() == wire.TypePing, frame.Type() == wire.TypeClock, frame.Type() == wire.TypeDemand:
+		case frame.Type() == wire.TypePathTest:
+			reply = (&wire.PathReport{Answers: true, Padded: len(frame) > wire.PathPadding}).Append(reply)
 		case frame.Type() == wire.TypeTicketKeys, frame.Type() == wire.TypeLockedKeys:
 		case frame.Type() == wire.TypeWatch && watch.Decode(frame.Body()) == nil:
 			if stopStates(); watch.Remove {

@@ -152,6 +152,7 @@ func metrics(s Status) []telemetry.Metric {
 		telemetry.Counter("edge_throttled_total", "Requests told to retry later because their credential is throttled.", s.Throttled),
 		telemetry.Counter("edge_bad_frames_total", "Connections closed for a malformed or forbidden frame.", s.BadFrames),
 		telemetry.Counter("edge_connections_reaped_total", "Silent or surplus connections closed.", s.Reaped),
+		telemetry.Counter("edge_connections_dismissed_total", "Connections closed so that their clients try an edge with a better path to the primary.", s.Dismissed),
 		telemetry.Counter("edge_connections_refused_total", "Sockets refused at the limit.", s.RefusedSockets),
 		telemetry.Counter("edge_connections_displaced_total", "Sockets closed at the limit because their credential or address held the most.", s.DisplacedSockets),
 		telemetry.Counter("edge_uploads_refused_total", "Large requests refused or cut off while arriving, for lack of memory.", s.RefusedUploads),

@@ -33,7 +33,7 @@ const (
 	// state many times a second.
 	linkSilence = 2 * time.Second
 	// linkPing is how often the replica is told that this edge still reaches it.
-	linkPing   = 250 * time.Millisecond
+	linkPing   = uplink.TestEvery
 	linkBuffer = 32 << 10
 )
 
@@ -103,6 +103,7 @@ type link struct {
 	*Links
 	*lineup
 	index   int
+	speaks  wire.Format   // the replica of its present connection
 	keysDue chan struct{} // there may be new keys, which should not wait for a ping
 	// lostAt is what the edge had heard of when this link last ended, until the next ping. If the replicas
 	// come back from old copies, that number shows it to each of them, whatever the edge has heard since.
@@ -215,6 +216,7 @@ func (l *link) serve(ctx context.Context, conn *tls.Conn) error {
 	if err := conn.NetConn().(*gather.Socket).Gather(); err != nil {
 		return errors.Join(err, conn.NetConn().Close())
 	}
+	l.speaks = wire.FormatSpoken(conn.ConnectionState().NegotiatedProtocol)
 	ctx, cancel := context.WithCancelCause(ctx)
 	context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })
 	written := make(chan struct{})
@@ -354,14 +356,19 @@ func (l *link) appendPing(frames []byte) []byte {
 	if l.isCurrent() && l.hub.Core.Uplink.Unfit(now, l.index) {
 		frames = wire.AppendEmpty(frames, wire.TypeUnfit)
 	}
-	if l.Kafka != nil && l.hub.Core.Uplink.Format() != 0 {
+	// Kafka's clients go where the catalog says, so an edge sheds them by staying out of that.
+	if u := l.hub.Core.Uplink; l.Kafka != nil && u.Format() != 0 && !u.Outdone(now) {
 		frames = l.Kafka.AppendHello(frames)
 	}
 	heard := l.hub.Core.Uplink.Heard()
 	if l.lostAt != 0 {
 		heard, l.lostAt = min(heard, l.lostAt), 0
 	}
-	return (&wire.Ping{Token: uint64(heard)}).Append(frames)
+	frames = (&wire.Ping{Token: uint64(heard)}).Append(frames)
+	if l.isCurrent() {
+		frames = l.hub.Core.Uplink.AppendPathTest(now, frames, l.index, l.speaks)
+	}
+	return frames
 }
 
 // appendOthers tells a group that has yet to reach the newest format whether the others are ready for it.

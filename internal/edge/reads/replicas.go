@@ -42,6 +42,7 @@ type Cluster struct {
 // A Replica is what an edge last heard from one.
 type Replica struct {
 	Serves, Primary bool
+	Unfit           bool // the path to it has failed its tests
 	Commit          wire.Commit
 	Load            uint8 // a balance.Load
 	Withheld        wire.Withheld
@@ -111,7 +112,7 @@ func (s *replicas) rank(now time.Duration, index int) int {
 	switch {
 	case !s.serves(index):
 		return unfit
-	case now < s.shunned[index]:
+	case now < s.shunned[index] || s.Replicas[index].Unfit:
 		return failing
 	case s.Replicas[index].Commit < s.older:
 		return lagging

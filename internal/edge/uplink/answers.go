@@ -82,8 +82,8 @@ func (u *Uplink) answered(now time.Duration, m *wire.Answers) error {
 	if i < u.batches.sent && b.class == WriteClass {
 		u.trip += (min(now-b.sent, longestTrip) - u.trip) / 8
 	}
+	u.paths.completed(b)
 	u.batches.retire(i)
-	u.noteAnswer(m.ID)
 	u.clients.BatchAnswered(now)
 	return nil
 }

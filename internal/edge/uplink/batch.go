@@ -168,3 +168,11 @@ func (s *batches) recycle(b *batch) {
 		s.spare, s.spareBytes = append(s.spare, b), s.spareBytes+cap(b.frame)
 	}
 }
+
+// Unanswered returns how long the oldest batch that is ready for the primary has been at this edge, or 0.
+func (u *Uplink) Unanswered(now time.Duration) time.Duration {
+	if len(u.batches.numbered) == 0 {
+		return 0
+	}
+	return now - u.batches.numbered[0].oldest
+}

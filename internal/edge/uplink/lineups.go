@@ -71,6 +71,6 @@ func (u *Uplink) learn(m wire.Lineup) {
 func (u *Uplink) turnTo(next wire.Lineup) {
 	next.Begun = true
 	u.lineups = Lineups{Current: next}
-	u.cluster.replicas, u.unfitUntil, u.blockage = make([]replica, next.Size), make([]time.Duration, next.Size), blockage{}
+	u.cluster.replicas, u.paths = make([]replica, next.Size), newPaths(int(next.Size))
 	u.followPrimary()
 }

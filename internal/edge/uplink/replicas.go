@@ -77,7 +77,6 @@ func (u *Uplink) state(now time.Duration, from int, m *wire.State) {
 		cl.primaryHeard, cl.full, cl.lease = now, m.Full, m.Lease
 		u.clients.PrimaryHeard(now, m)
 	}
-	u.noteSilence(now)
 }
 
 // Heard returns a commit number through which the edge knows every revocation,
@@ -98,6 +97,9 @@ func (u *Uplink) followPrimary() {
 		cl.primary, cl.view = primary, view
 		u.stats.Resubmitted += uint64(u.batches.inFlight)
 		u.batches.rewind()
+		if primary != NoReplica {
+			u.paths.primary = primary
+		}
 		if u.Summoner != nil && primary != NoReplica {
 			u.Summoner.SummonsMissed()
 		}
@@ -143,6 +145,9 @@ type Outlook uint8
 const (
 	// AsGood: this edge hears the primary, or a majority says that there is none.
 	AsGood Outlook = iota + 1
+	// Slower: its batches reach the primary late, and another edge's do not. It does all
+	// that it is asked to, since a client may have no other edge, but encourages nobody to wait.
+	Slower
 	// Worse: replicas follow a primary that this edge does not hear, or that its batches do not reach.
 	Worse
 	// Unsure: it hears only a minority, or none. The others may be down, or out of its reach.
@@ -153,9 +158,11 @@ const (
 func (u *Uplink) Outlook(now time.Duration) (_ Outlook, silence time.Duration) {
 	cl := &u.cluster
 	silence = now - cl.primaryHeard
-	// The wait lets a primary that no edge reaches give way.
-	if u.blocked() && now-u.blockage.since > doubtAfter {
+	switch outdone := u.HasBetterRival(); {
+	case outdone && (silence > doubtAfter || u.paths.stuck(now)):
 		return Worse, silence
+	case outdone:
+		return Slower, silence
 	}
 	if silence <= doubtAfter {
 		return AsGood, silence
@@ -172,12 +179,17 @@ func (u *Uplink) Outlook(now time.Duration) (_ Outlook, silence time.Duration) {
 	return Unsure, silence
 }
 
-// InTouch reports whether a gateway does as well to wait here as at another edge:
-// this one hears from a primary, or from a majority that has none.
+// Outdone reports whether another edge is known to do better.
+func (u *Uplink) Outdone(now time.Duration) bool {
+	outlook, _ := u.Outlook(now)
+	return outlook == Slower || outlook == Worse
+}
+
+// InTouch reports whether a request is worth taking: this edge reaches a primary, or hears from a majority that has none.
 func (u *Uplink) InTouch(now time.Duration) bool {
 	cl := &u.cluster
 	outlook, silence := u.Outlook(now)
-	return outlook == AsGood && (silence < SilentAfter || cl.heard(now) > len(cl.replicas)/2)
+	return (outlook == AsGood || outlook == Slower) && (silence < SilentAfter || cl.heard(now) > len(cl.replicas)/2)
 }
 
 func (cl *cluster) heard(now time.Duration) (replicas int) {
@@ -194,9 +206,8 @@ func (r *replica) isHeard(now time.Duration) bool { return r.up && now-r.heard <
 // Ready returns an error unless the edge hears from a primary, and its batches get there.
 func (u *Uplink) Ready(now time.Duration) error {
 	cl := &u.cluster
-	if u.blocked() {
-		return fmt.Errorf("this edge's writes have gone unanswered on %d links in a row to replica %d, the primary: the path may drop large packets",
-			u.blockage.links, cl.primary)
+	if u.HasBetterRival() || cl.primary != NoReplica && u.paths.stuck(now) {
+		return fmt.Errorf("this edge's path to replica %d, the primary, has delayed its writes by over %v: it may lose packets, or only large ones", u.paths.primary, lateAfter)
 	}
 	if cl.primary != NoReplica && now-cl.primaryHeard < SilentAfter && cl.commit != 0 {
 		return nil

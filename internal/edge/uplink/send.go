@@ -102,7 +102,7 @@ func (u *Uplink) AppendOutbound(now time.Duration, frames []byte, replica int) [
 	if size := len(frames) - start; size > 0 && size < ampleBytes && u.paced() {
 		s.pacing.earliest = now + u.pace()
 	}
-	return u.demand.appendDue(now, frames)
+	return u.appendDueTest(now, u.demand.appendDue(now, frames), replica)
 }
 
 // pacing decides when the link to the primary next sends.

@@ -22,9 +22,9 @@ func (s *slowest) recent(now time.Duration) time.Duration {
 }
 
 // AnswerWait returns how long a command's answer is worth waiting for: twice the longest that one has lately taken,
-// or 0 while the edge is cut off. If its sender gave up sooner, each repeat would be logged, and none would get its answer.
+// or 0 while the edge is cut off or outdone. If its sender gave up sooner, each repeat would be logged, and none would get its answer.
 func (u *Uplink) AnswerWait(now time.Duration) time.Duration {
-	if !u.InTouch(now) {
+	if !u.InTouch(now) || u.Outdone(now) {
 		return 0
 	}
 	return min(2*u.slowest.recent(now), maxAnswerWait)

@@ -53,9 +53,7 @@ type Uplink struct {
 	lineups Lineups
 	cluster cluster
 	batches batches
-
-	blockage   blockage
-	unfitUntil []time.Duration // by replica
+	paths   paths
 
 	grant         wire.Grant // the latest
 	fixedGrant    int
@@ -79,7 +77,7 @@ func New(config Config, clients Clients) *Uplink {
 	config.Lineups.Current.Size = uint8(config.Replicas)
 	return &Uplink{
 		lineups: config.Lineups,
-		clients: clients, fixedGrant: config.Grant, alwaysCopy: config.AlwaysCopy, unfitUntil: make([]time.Duration, config.Replicas),
+		clients: clients, fixedGrant: config.Grant, alwaysCopy: config.AlwaysCopy, paths: newPaths(config.Replicas),
 		cluster: cluster{replicas: make([]replica, config.Replicas), primary: NoReplica},
 		batches: batches{firstID: config.FirstID, maxBytes: min(config.MaxBatchBytes, wire.MaxBatch)},
 	}
@@ -118,6 +116,12 @@ func (u *Uplink) Frame(now time.Duration, from int, frame wire.Frame) error {
 			return err
 		}
 		u.cluster.replicas[from].copier.count(now, &m)
+	case wire.TypePathReport:
+		var m wire.PathReport
+		if err := m.Decode(frame.Body()); err != nil {
+			return err
+		}
+		u.paths.reported(now, from, &m)
 	case wire.TypeSummons:
 		return u.summon(frame.Body())
 	case wire.TypeRevoked:
@@ -137,7 +141,7 @@ func (u *Uplink) Frame(now time.Duration, from int, frame wire.Frame) error {
 // Down reports that a replica's link has ended, so that what was sent on it may
 // be lost. A new link needs no announcement: its first State is one.
 func (u *Uplink) Down(index int) {
-	u.noteLostLink(index)
+	u.paths.to[index].linkEnded(u.paths.now)
 	u.cluster.replicas[index] = replica{}
 	u.followPrimary()
 }

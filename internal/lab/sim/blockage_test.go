@@ -79,6 +79,19 @@ func TestGatewaysLeaveAnEdgeWhoseBatchesDoNotArrive(t *testing.T) {
 	}
 }
 
+func TestGatewaysWhoseDatagramsAreBlockedSoonLeaveAnEdgeWhoseBatchesDoNotArrive(t *testing.T) {
+	t.Parallel()
+	p := tempoPlan()
+	p.Edges, p.ClockRate = 2, 1
+	script(t, p, func(w *World, cast []*machine) {
+		w.longestGap(time.Second)
+		w.edges[0].blockedFrom, w.air.blocked = cast[0], true
+		wait := w.longestWait(12 * time.Second)
+		w.expect(wait < 6*time.Second, "every gateway was soon served, and not after "+wait.String())
+		w.edges[0].blockedFrom, w.air.blocked = nil, false
+	})
+}
+
 func TestLinkThatNeverPingsDoesNotKeepAPrimary(t *testing.T) {
 	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {

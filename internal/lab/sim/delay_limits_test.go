@@ -1,9 +1,7 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -26,28 +24,6 @@ func TestAWriteWhosePrimaryDiesIsNotCommittedAfterItsDeadline(t *testing.T) {
 		if command.commit != 0 {
 			shown = fmt.Errorf("it was committed %v after its deadline", command.at-command.due)
 		}
-	})
-	knownbug.Expect(t, shown)
-}
-
-func TestGatewaysWhoseDatagramsAreBlockedSoonLeaveAnEdgeWhoseBatchesDoNotArrive(t *testing.T) {
-	t.Parallel()
-	var shown error
-	p := tempoPlan()
-	p.Edges, p.ClockRate = 2, 1
-	script(t, p, func(w *World, cast []*machine) {
-		w.longestGap(time.Second)
-		w.edges[0].blockedFrom, w.air.blocked = cast[0], true
-		var writes []*write
-		for _, d := range w.devices {
-			writes = append(writes, d.write(topics[0]))
-		}
-		served := func() bool { return !slices.ContainsFunc(writes, func(wr *write) bool { return !wr.told }) }
-		if w.runFor(10 * time.Second); !served() {
-			shown = errors.New("a gateway still waits after 10 s")
-		}
-		w.until("every gateway was served", served)
-		w.edges[0].blockedFrom, w.air.blocked = nil, false
 	})
 	knownbug.Expect(t, shown)
 }

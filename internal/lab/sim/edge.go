@@ -31,8 +31,10 @@ type edgeHost struct {
 	blockedFrom *machine
 	// cutFrom, if set, is a replica to which it can make no new link.
 	cutFrom *machine
-	desk    desk
-	family  *family
+	// pathFault, if set, loses packets on its ways to the replicas.
+	pathFault *pathFault
+	desk      desk
+	family    *family
 }
 
 func newEdge(w *World) *edgeHost {

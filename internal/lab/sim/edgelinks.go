@@ -63,7 +63,7 @@ func (e *edgeHost) dialAll() {
 	}
 }
 
-const pingEvery = 250 * ms
+const pingEvery = uplink.TestEvery
 
 func (e *edgeHost) ping() {
 	for _, s := range []*linkSet{e.linkSet, e.standby} {
@@ -72,6 +72,7 @@ func (e *edgeHost) ping() {
 				e.pingOn(l, s, i)
 				s.lostAt[i] = 0
 			}
+			e.testPath(s, i)
 		}
 	}
 	e.proc.after(pingEvery, e.ping)
@@ -82,6 +83,19 @@ func (e *edgeHost) pingOn(l *link, s *linkSet, replica int) {
 	u := e.core.Uplink
 	l.ping(s == e.linkSet && u.Unfit(e.proc.Now(), replica), min(u.Heard(), cmp.Or(s.lostAt[replica], math.MaxUint64)))
 	l.tellClock(u.AppendClock(e.proc.Now(), nil))
+}
+
+// testPath is not for the links that carry reads.
+func (e *edgeHost) testPath(s *linkSet, replica int) {
+	l := s.links[replica]
+	if s != e.linkSet || l == nil || l.broken {
+		return
+	}
+	test := e.core.Uplink.AppendPathTest(e.proc.Now(), nil, replica, wire.LatestFormat)
+	if len(test) > packetSize && e.blockedFrom == e.w.machinesOf(s.number)[replica] && !e.w.healed {
+		l.jam()
+	}
+	e.w.eachFrame(test, l.send)
 }
 
 func (e *edgeHost) dial(replica int) { e.dialIn(e.linkSet, replica) }
@@ -108,6 +122,7 @@ func (e *edgeHost) dialIn(s *linkSet, i int) {
 		}
 		e.flush()
 	})
+	e.testPath(s, i)
 }
 
 func (e *edgeHost) reaches(m *machine) bool {
@@ -130,6 +145,7 @@ func (e *edgeHost) acceptIn(s *linkSet, replica int, receive func(wire.Frame), c
 	}
 	l := m.accept(e.proc, receive, closed)
 	if l != nil {
+		l.fault = func() pathFault { return e.faultTo(m) }
 		e.pingOn(l, s, replica)
 	}
 	return l

@@ -20,7 +20,7 @@ type enduringFault func(w *World, r *rand.Rand) (check func())
 // runFaults runs the time with faults, and any enduring fault that the seed chooses.
 func (w *World) runFaults(seed uint64) {
 	r := rand.New(rand.NewPCG(seed, 0x6c61_7374))
-	fault := pick[enduringFault](r, nil, nil, nil, nil, nil, nil, nil, cutEdgeForGood, crowdForGood, lowerBudgetsForGood)
+	fault := pick[enduringFault](r, nil, nil, nil, nil, nil, nil, halfWorkingEdgeForGood, cutEdgeForGood, crowdForGood, lowerBudgetsForGood)
 	if fault == nil || len(w.cluster.groups) > 1 {
 		w.runFor(w.plan.Length)
 		return
@@ -42,17 +42,22 @@ func cutEdgeForGood(w *World, r *rand.Rand) (check func()) {
 	}
 	pick(r, w.edges...).cutOff()
 	return func() {
-		w.await(healLimit, func() string {
-			for _, d := range w.devices {
-				if what := d.lacking(); what != "" {
-					return "one edge is cut off, and " + what
-				}
-			}
-			return ""
-		})
+		w.awaitGateways("one edge is cut off")
 		w.count("enduring: gateways served beside an edge that was cut off", 1)
 		w.enduring.cutEdge = nil
 	}
+}
+
+// awaitGateways requires that every gateway is served, in spite of a fault.
+func (w *World) awaitGateways(fault string) {
+	w.await(healLimit, func() string {
+		for _, d := range w.devices {
+			if what := d.lacking(); what != "" {
+				return fault + ", and " + what
+			}
+		}
+		return ""
+	})
 }
 
 func (e *edgeHost) cutOff() {

@@ -19,6 +19,10 @@ type link struct {
 	closed         func()
 	broken, jammed bool
 	distance       time.Duration // added to each frame's way to the replica
+
+	fault           func() pathFault // nil unless its client is an edge
+	outward, inward lossyStream
+	deaf            bool // nothing more gets through from the replica
 }
 
 // accept returns a new link to the machine, or nil if it is down.
@@ -31,8 +35,8 @@ func (m *machine) accept(client *process, receive func(wire.Frame), closed func(
 	m.links = append(slices.DeleteFunc(m.links, func(l *link) bool { return l.broken }), l)
 	l.up.put(l.server, 0, func() {
 		l.edge, _ = l.node.Connect(wire.LatestFormat, func(frame []byte) {
-			if !l.broken {
-				l.down.put(client, w.upTo(w.plan.Peers.Delay), func() {
+			if stall, arrives := l.passIn(frame); arrives {
+				l.down.put(client, stall+l.delay(frame), func() {
 					if !l.broken {
 						receive(frame)
 					}
@@ -57,16 +61,54 @@ func (l *link) ping(unfit bool, heard wire.Commit) {
 func (l *link) jam() {
 	if !l.jammed {
 		l.jammed = true
-		l.w.self.after(2*time.Second, l.sever)
+		l.w.self.after(linkSilence, l.sever)
 	}
+}
+
+// delay returns a frame's time on a sound path. The tests of a path wait only for the frames before them, as pings do.
+func (l *link) delay(f wire.Frame) time.Duration {
+	if f.Type() == wire.TypePathTest || f.Type() == wire.TypePathReport {
+		return 0
+	}
+	return l.w.upTo(l.w.plan.Peers.Delay)
+}
+
+// passIn returns how long lost packets hold up a frame from the replica, and whether it arrives.
+func (l *link) passIn(frame []byte) (stall time.Duration, arrives bool) {
+	if l.broken || l.deaf {
+		return 0, false
+	}
+	if l.fault == nil || !l.fault().in {
+		return 0, true
+	}
+	if stall, arrives = l.inward.stall(l.w, l.fault(), len(frame)); !arrives {
+		l.deaf = true
+		l.w.self.after(linkSilence, l.sever)
+	}
+	return stall, arrives
+}
+
+// passOut is passIn for a frame to the replica.
+func (l *link) passOut(frame []byte) (stall time.Duration, arrives bool) {
+	if l.broken || l.jammed {
+		return 0, false
+	}
+	if l.fault == nil || !l.fault().out {
+		return 0, true
+	}
+	if stall, arrives = l.outward.stall(l.w, l.fault(), len(frame)); !arrives {
+		l.jam()
+	}
+	return stall, arrives
 }
 
 // send passes a frame to the replica. One under way still arrives if the link breaks.
 func (l *link) send(f wire.Frame) {
-	if l.broken || l.jammed {
+	stall, arrives := l.passOut(f)
+	if !arrives {
 		return
 	}
-	l.up.put(l.server, l.distance+l.w.upTo(l.w.plan.Peers.Delay), func() {
+	l.up.put(l.server, stall+l.distance+l.delay(f), func() {
 		var r replica.Request
 		err := r.Parse(f)
 		if err == nil && r.CheckGroup(l.w.plan.Group) != nil {

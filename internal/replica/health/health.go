@@ -23,7 +23,6 @@ import (
 // Local is what a replica's owner knows, and replication does not.
 type Local struct {
 	Linked  bool // an edge reaches it
-	Doubted bool // but another says that its batches do not, and none has shown that large ones do
 	Full    bool // its disk is nearly full
 	Cramped bool // for want of room on its own file system, which a peer may have
 	Crowded bool // it is full, and releasing log would end that
@@ -138,7 +137,7 @@ func (m *Monitor) observe(r *vsr.Replica, local Local) {
 	m.busy.add(applying, m.elapsed, quickly)
 	m.longBusy.add(applying, m.elapsed, busyMemory)
 	m.own = report{
-		linked: local.Linked, doubted: local.Doubted, full: local.Full, crowded: local.Crowded, disk: local.Disk, starved: m.starved(), keepsUp: m.InStep(m.self) && r.Sight(m.self).Head >= m.outlook.Commit,
+		linked: local.Linked, full: local.Full, crowded: local.Crowded, disk: local.Disk, starved: m.starved(), keepsUp: m.InStep(m.self) && r.Sight(m.self).Head >= m.outlook.Commit,
 		readers: local.Readers, succession: m.succession(), firstLaggard: m.firstLaggard(), linkQueue: m.linkQueue(), busy: float64(max(m.busy, m.longBusy)),
 	}
 	m.logRate.add(float64(m.outlook.AppliedBytes-before.AppliedBytes)/m.elapsed.Seconds(), m.elapsed, slowly)
@@ -167,7 +166,6 @@ func (m *Monitor) quorum() int { return len(m.replicas)/2 + 1 }
 // A report is what each replica tells the others, in its beats.
 type report struct {
 	linked, full, starved bool
-	doubted               bool // see Local
 	crowded               bool // it is full, and releasing log would end that
 	keepsUp               bool // it is in step by its own verdict, and holds all that it knows to be committed
 	readers               int
@@ -185,16 +183,12 @@ type report struct {
 // How well the edges reach a replica, worst first.
 const (
 	unreached = iota
-	inDoubt
 	reached
 )
 
 func (r *report) reach() int {
-	switch {
-	case !r.linked:
+	if !r.linked {
 		return unreached
-	case r.doubted:
-		return inDoubt
 	}
 	return reached
 }
@@ -206,11 +200,8 @@ func (m *Monitor) Note() vsr.Note {
 	if r.keepsUp {
 		packed |= 1 << 7
 	}
-	if r.doubted {
-		packed |= 1 << 5
-	}
 	if r.crowded {
-		packed |= 1 << 6
+		packed |= 1 << 6 // version 0.6.0 has a use for bit 5
 	}
 	return vsr.Note{
 		Flags:   [...]bool{r.full, r.linked, r.starved},
@@ -225,7 +216,7 @@ func readNote(n vsr.Note) report {
 		full: n.Flags[0], linked: n.Flags[1], starved: n.Flags[2],
 		readers: int(n.Numbers[0]), rate: float64(n.Numbers[1]), wait: time.Duration(n.Numbers[2]),
 		succession: n.Numbers[3] >> 8, firstLaggard: int(n.Numbers[3]&15) - 1, keepsUp: n.Numbers[3]&(1<<7) != 0,
-		crowded: n.Numbers[3]&(1<<6) != 0, doubted: n.Numbers[3]&(1<<5) != 0, disk: unpackDisk(n.Numbers[3]),
+		crowded: n.Numbers[3]&(1<<6) != 0, disk: unpackDisk(n.Numbers[3]),
 		linkQueue: n.LinkQueue, busy: n.Applying.Seconds(),
 	}
 }

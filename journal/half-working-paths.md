@@ -1,0 +1,61 @@
+# Paths from an edge that half work
+
+## The problem
+
+An edge that lost 25 to 40% of its packets to the replicas kept its gateways, beside two sound edges. The fleet's p99 stayed at 37 to 54 s. With total loss it was 5.8 s at first, and then 0.03 s.
+The edge gave up only when one batch had outlived two links, and a trickle of answers reset that. A second rule, at the replica, made up for idle edges that could not know of lost large packets.
+A consumer's commit waited 10 s at an edge that had lost the primary, and an MQTT client 15 s.
+
+## What to measure
+
+| option | |
+|---|---|
+| How long the oldest batch has waited | A slow disk or an overload looks the same, at every edge. Not built. |
+| TCP's count of repeated packets | It sees one direction, on Linux, and nothing behind a proxy. The simulator could not run it. Not built. |
+| **A test that travels among the batches, and is answered at once** | Chosen. It times the path without the cluster. One in 16 is padded to 9,000 bytes, so an idle edge knows too. That adds 2.3 kB/s each way to a link. |
+
+A path that has not failed has, by that very rule, delayed nothing by much over a second. So there is no threshold of loss to tune.
+
+A full link delays tests too. An edge that sent its gateways away for that would only move the queue. So a late path is spared while it completes 64 KiB/s, and as much as the busiest sound edge.
+**That leaves a gap:** a moderately lossy edge that carries far more than any other keeps its gateways while its rate stays above theirs.
+
+## Who is at fault
+
+An edge cannot tell its own bad link from the primary's, or from a bad day for the whole network. So it is told: each edge says in its tests whether it is sound, and every replica passes that on.
+A sound edge sends nobody away, so some edge always keeps its clients. If none is sound, all call the primary unfit, and it gives way.
+
+## Making clients leave
+
+The remedies are all at the edge, so they serve clients that are already in the field. Each row adds to the one above. The figures are single runs.
+
+| change | result |
+|---|---|
+| Silence to pings, `CutOff` in place of `Held`, and a greeting that is 1.5 s late | The p99 was 1.4 s with 40% loss outward. But one gateway waited 7.4 s, and with loss inward the p99 was 10 s. A client allows an upload of over 8 KiB 6.5 s of silence, and the late greeting probably caught gateways that had dialled for a backlog. |
+| Close every connection whose request has waited 0.5 s, and refuse a gateway's first dial | A p99 of 1.2 s with loss inward. A simulated gateway whose datagrams were blocked still waited 8.9 s. |
+| Greet, and then close | The same 8.9 s. I had blamed the long pause after a refusal. The gateway in fact came straight back, since blocked datagrams had given the good edge more strikes, and the edge took it for one without a choice. |
+| **Close up to five returns at once** | Under 6 s in that story. |
+
+An edge that refused all work would break P10 for a gateway that knows no other edge. So a slower edge still passes requests on, and a client that keeps coming back is left alone for longer each time.
+
+## Measured
+
+Five replicas and three edges in network namespaces, 600 writes/s from 300 gateways, and nftables between one edge and the replicas. The machine was shared and busy. Each row is one run.
+
+| loss | worst p99 of writes in the first 8 s | in the next 12 s | the consumer's longest gap |
+|---|---|---|---|
+| all, both ways | 1.0 s | 0.01 s | 1.0 s |
+| 15% outward, at which the edge kept its clients | 0.2 s | 0.64 s | 0.15 s |
+| 40% outward | 2.1 s | 0.02 s | 2.3 s |
+| 40% outward, to the primary alone | 1.4 s | 0.01 s | 1.3 s |
+| 40% inward | 2.2 s | 0.02 s | at another edge |
+| 60% outward | 1.2 s | 0.05 s | 1.7 s |
+| large packets outward; 7.4 s before this change | 1.2 s | 0.02 s | at another edge |
+| large packets inward | 1.0 s | 0.02 s | at another edge |
+
+Two runs of the second design were slower, with a p99 of 2.9 and 3.3 s at 40% outward. How soon a test meets a stall of a second is a matter of chance.
+With 30% loss between every edge and the primary, it gave way, and the p99 was 5.2 s and then 0.18 s. With 20% on every path of every edge it was 17 s, as before this change: no edge is better then.
+
+## Tests
+
+`internal/lab/sim/lossypath_test.go` compares each fault with a clean cut, and slows the disks to show that nobody is sent away. One seed in ten has an edge whose paths half work until every gateway has been served.
+`internal/edge/uplink/paths_test.go` and `internal/edge/dismissal_test.go` have the rules one by one.
