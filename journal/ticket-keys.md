@@ -22,3 +22,22 @@ Tickets from format 4 are sealed with the bare seed, and ending them at the swit
 Replacing a replica in those days ends the bare ones at once, since that replica could make them. Tickets that were renewed since the switch go on.
 
 An edge could have inferred that from the list of revocations, with no new state. But a `move` of years ago looks the same there, and would have ended all tickets at the switch. So the replicas say it.
+
+## While the first group is down
+
+Only the first group had the keys. An edge that restarted meanwhile was silent to datagrams, and the other groups' gateways waited 20 s before they dialled. An independent test, by a model, found that.
+
+| option | against |
+|---|---|
+| An edge keeps the keys in its own folder | That folder has `ticket_key` too, so one theft would open recorded datagrams. |
+| An edge without keys tells gateways to get a ticket | The whole fleet moves to TLS, while a group is down. |
+| Every group keeps the first group's locked copy | A replica that missed a revocation would bring the stolen keys back. |
+| **Every group keeps a spare that is locked for its own epoch** | Chosen, and the only one built. |
+
+Every group already counted an epoch, which rises when it applies an edge's revocation. A spare's key is derived from that epoch, so an older spare does not open. The other groups still see no seed.
+An edge that sees such a rise while the first group is down drops its keys. Before, they would have stayed in use until that group returned.
+
+**One step rests on time.** Epochs of different groups cannot be compared, so an edge cannot be sure that the first group has applied the same revocation. It locks a new spare only after it has heard that group for 30 s since the rise,
+or for 2 s if it has just started. Stolen keys would return only if the first group ran for that long without the revocation, and then went down. They would end when it came back. Changing `ticket_key`, as the remedy for a theft says, ends them in any case.
+
+The tests are `TestTicketsOutlastARestartOfEveryEdgeWhileTheFirstGroupIsDown` and `TestRevokingAnEdgeEndsTicketsWhileTheFirstGroupIsDown` in `test`, and `internal/edge/datagrams/keyring_test.go`.

@@ -60,28 +60,34 @@ func (c *cluster) sealer(credential *pki.Credential, newerProtocols ...string) *
 // exchange sends a request until a reply other than Held or Again comes.
 func (s *sealer) exchange(edge int, m message) (reply seal.Reply) {
 	s.t.Helper()
-	to, err := net.ResolveUDPAddr("udp", s.Gateways()[edge])
-	s.must(err)
-	s.eventually("a datagram is answered", func() error {
-		clock := wallClock()
-		datagram := s.sender.Seal(nil, clock, edge, m.Append(nil))
-		_, err := s.socket.WriteToUDP(datagram, to)
-		s.must(err, s.socket.SetReadDeadline(time.Now().Add(time.Second)))
-		for buf := make([]byte, seal.MaxDatagram); ; {
-			n, err := s.socket.Read(buf)
-			if errors.Is(err, os.ErrDeadlineExceeded) {
-				return err
-			}
-			s.must(err)
-			switch reply = s.sender.Open(clock, buf[:n]); {
-			case reply.Kind == seal.Again:
-				return errors.New("it has the wrong time or mark")
-			case reply.Kind == seal.Hint, reply.Kind == seal.Answered && reply.Frame.Type() != wire.TypeHeld:
-				return nil
-			}
-		}
+	s.eventually("a datagram is answered", func() (err error) {
+		reply, err = s.tryExchange(edge, m)
+		return err
 	})
 	return reply
+}
+
+// tryExchange sends a request once, and waits a second for such a reply.
+func (s *sealer) tryExchange(edge int, m message) (reply seal.Reply, err error) {
+	s.t.Helper()
+	to, err := net.ResolveUDPAddr("udp", s.Gateways()[edge])
+	s.must(err)
+	clock := wallClock()
+	_, err = s.socket.WriteToUDP(s.sender.Seal(nil, clock, edge, m.Append(nil)), to)
+	s.must(err, s.socket.SetReadDeadline(time.Now().Add(time.Second)))
+	for buf := make([]byte, seal.MaxDatagram); ; {
+		n, err := s.socket.Read(buf)
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			return seal.Reply{}, err
+		}
+		s.must(err)
+		switch reply = s.sender.Open(clock, buf[:n]); {
+		case reply.Kind == seal.Again:
+			return reply, errors.New("it has the wrong time or mark")
+		case reply.Kind == seal.Hint, reply.Kind == seal.Answered && reply.Frame.Type() != wire.TypeHeld:
+			return reply, nil
+		}
+	}
 }
 
 // awaitReply pings an edge until it replies with this kind and type of frame.

@@ -80,6 +80,43 @@ func TestStoredKeysDoNotUndoTheRevocationOfAnEdge(t *testing.T) {
 	})
 }
 
+// withoutFirstGroup starts two groups, and returns a gateway of the second with a ticket, once the first has stopped.
+func withoutFirstGroup(t *testing.T) (*cluster, *sealer) {
+	c := startCalm(t, local.Options{Groups: 2, Replicas: 3, Edges: 2})
+	s := c.sealer(c.issue(inGroup("meter", 1), pki.RoleGateway))
+	c.storedKeys(nil)
+	c.must(local.Each(c.Group(0), (*local.Replica).Kill))
+	return c, s
+}
+
+func TestTicketsOutlastARestartOfEveryEdgeWhileTheFirstGroupIsDown(t *testing.T) {
+	c, s := withoutFirstGroup(t)
+	c.must(local.Each(c.Edges, (*local.Node).Kill), local.Each(c.Edges, (*local.Node).Start))
+	s.awaitReply(0, seal.Answered, wire.TypePong)
+
+	c.must(local.Each(c.Edges, (*local.Node).Kill), local.Each(c.Group(1), (*local.Replica).Kill))
+	c.must(local.Each(c.Edges, (*local.Node).Start), local.Each(c.Group(1), (*local.Replica).Start))
+	s.awaitReply(1, seal.Answered, wire.TypePong)
+}
+
+func TestRevokingAnEdgeEndsTicketsWhileTheFirstGroupIsDown(t *testing.T) {
+	c, s := withoutFirstGroup(t)
+	ended := func() error {
+		if reply, _ := s.tryExchange(0, new(wire.Ping)); reply.Kind == seal.Answered || reply.Kind == seal.Again { // an edge without keys is silent
+			return errors.New("the old ticket works")
+		}
+		return nil
+	}
+	c.eventually("group 1 has the revocation", func() error {
+		_, err := c.tryCommand(argv("credential revoke edge-1 --timeout 2s")...)
+		return mentions(fmt.Sprint(err), listOf("in force in the other groups"))
+	})
+	c.eventually("the ticket has ended", ended)
+	c.must(c.Edges[0].Kill(), c.Edges[0].Start())
+	c.publish(c.client(inGroup("other", 1), 1), "t", "reading")
+	c.throughout(time.Second, ended)
+}
+
 // forger makes a ticket from all that a replica knows of the ticket keys.
 func (c *cluster) forger() *sealer {
 	c.t.Helper()

@@ -109,7 +109,7 @@ func (c *Commands) takeUnstarted() (list []*datagrams.Read) {
 func (c *Commands) serveLine(from *lines.Line, datagram []byte) (credential string) {
 	d, a := c.door, c.arrivals.Get().(*datagrams.Arrival)
 	defer c.arrivals.Put(a)
-	a.Open(d.ring.Load(), d.unix(), datagrams.Route{Line: from}, datagram)
+	a.Open(d.keys.Ring(), d.unix(), datagrams.Route{Line: from}, datagram)
 	d.rollCall.Call(d.Rotation(), d.unix(), a)
 	a.LookUp(c.board)
 	d.serveOne(a)

@@ -16,7 +16,6 @@ import (
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/datagrams"
 	"corvale.example/harrowgate/internal/edge/hub"
-	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -34,7 +33,7 @@ type Door struct {
 	// Rotation returns the one that the edge's certificate names.
 	Rotation func() datagrams.Rotation
 
-	hub           *hub.Hub // of the first group, which has the ticket keys
+	hub           *hub.Hub // of the first group
 	layout        atomic.Pointer[layout]
 	sockets       []*socket
 	stop, stopped *os.File // the ends of a pipe: closing the first wakes the readers
@@ -43,10 +42,7 @@ type Door struct {
 
 	rollCall datagrams.RollCall
 
-	locker *seal.Locker
-	ring   atomic.Pointer[seal.Ring] // changed only with the hub locked
-	epochs map[int]uint64            // that each serving replica last named; guarded by the hub
-	stored map[int]*seal.Ring        // by each replica, and not yet merged; guarded by the hub
+	keys *datagrams.Keyring
 
 	turn            atomic.Uint32 // chooses the socket that sends
 	parcels, drafts sync.Pool
@@ -68,7 +64,7 @@ type counter struct {
 
 // New returns a door for each group's hub. It has no keys and no socket yet.
 func New(cluster [16]byte, secret [32]byte, hubs ...*hub.Hub) *Door {
-	d := &Door{hub: hubs[0], locker: seal.NewLocker(secret, cluster), epochs: make(map[int]uint64), stored: make(map[int]*seal.Ring)}
+	d := &Door{hub: hubs[0], keys: datagrams.NewKeyring(cluster, secret, random)}
 	first := &layout{owners: &wire.Map{Roots: len(hubs)}}
 	for _, h := range hubs {
 		c := d.newCounter(h)
@@ -78,7 +74,6 @@ func New(cluster [16]byte, secret [32]byte, hubs ...*hub.Hub) *Door {
 	d.layout.Store(first)
 	d.Rotation = func() datagrams.Rotation { return nil }
 	d.outflow.spawn = d.hub.Workers.Go
-	d.ring.Store(seal.NewRing(cluster, secret))
 	d.parcels.New = func() any { return new(datagrams.Parcel) }
 	d.drafts.New = func() any { return newBatch() }
 	return d
@@ -96,7 +91,7 @@ type Status struct {
 
 // Status gives the counts of one group, whose hub must be locked.
 func (d *Door) Status(group int) Status {
-	return Status{Listening: len(d.sockets) > 0, Keys: d.ring.Load().Len(), Lines: d.commands.Lines.Len(), Counts: d.counters()[group].desk.Counts}
+	return Status{Listening: len(d.sockets) > 0, Keys: d.keys.Ring().Len(), Lines: d.commands.Lines.Len(), Counts: d.counters()[group].desk.Counts}
 }
 
 // Run serves until ctx ends, and closes the sockets.
@@ -120,9 +115,7 @@ func (d *Door) Run(ctx context.Context) {
 				c.tick(short.thrift)
 			}
 		case <-erasures.C:
-			d.hub.Lock()
-			d.merge(new(seal.Ring))
-			d.hub.Unlock()
+			d.keys.Expire(d.unix())
 		case <-ctx.Done():
 			if readers.Wait(); d.commands != nil {
 				d.commands.dismiss()

@@ -43,7 +43,7 @@ func (d *Door) fill(in *intake, s *socket) int {
 
 // open does all the work on an intake that needs no lock.
 func (d *Door) open(in *intake) {
-	ring, unix, l, rotation := d.ring.Load(), d.unix(), d.layout.Load(), d.Rotation()
+	ring, unix, l, rotation := d.keys.Ring(), d.unix(), d.layout.Load(), d.Rotation()
 	in.groups = len(l.counters)
 	for i := range in.count {
 		datagram, route := in.sockets[i].arrival(in.batch, i)

@@ -3,11 +3,12 @@ package datagramdoor
 import (
 	"crypto/tls"
 	"crypto/x509"
-	"maps"
 	"slices"
 	"time"
 
 	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/edge/datagrams"
+	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -32,60 +33,35 @@ func (c *counter) unix() uint32 {
 	return uint32(date.Unix())
 }
 
-// HasKeys implements links.Keys.
-func (d *Door) HasKeys() bool { return d.ring.Load().Len() > 0 }
-
-// AppendKeys implements links.Keys.
-func (d *Door) AppendKeys(frames []byte) []byte {
-	ring := d.ring.Load()
-	frames = ring.Append(frames)
-	if ring.Len() == 0 {
-		return frames
-	}
-	return d.locker.Append(frames, ring, random)
+// GroupKeys is the door's ticket keys, as one group's links see them. It implements links.Keys.
+type GroupKeys struct {
+	door *Door
+	hub  *hub.Hub
 }
 
-// unlock keeps the keys that a replica had stored, until the replicas have agreed on the epoch.
-func (d *Door) unlock(replica int, frame wire.Frame) {
-	stored, err := d.locker.Open(frame.Body())
-	if err != nil {
-		d.hub.Log.Info("a replica's stored ticket keys are of no use", "replica", replica, "error", err)
-		return
-	}
-	d.stored[replica] = stored
+// KeysFor returns the keys for the links of a hub's group.
+func (d *Door) KeysFor(h *hub.Hub) GroupKeys { return GroupKeys{d, h} }
+
+// HasKeys implements links.Keys.
+func (g GroupKeys) HasKeys() bool { return g.door.keys.Ring().Len() > 0 }
+
+// AppendKeys implements links.Keys.
+func (g GroupKeys) AppendKeys(frames []byte) []byte {
+	return g.door.keys.Append(frames, g.hub.Core.Group().Index)
 }
 
 // TakeKeys implements links.Keys.
-func (d *Door) TakeKeys(now time.Duration, replica int, frame wire.Frame) error {
-	if frame.Type() == wire.TypeLockedKeys {
-		d.unlock(replica, frame)
-		return nil
+func (g GroupKeys) TakeKeys(now time.Duration, replica int, frame wire.Frame) error {
+	core := g.hub.Core
+	from := datagrams.Origin{Group: core.Group().Index, Replica: replica, Replicas: core.Uplink.Size(), Serves: func(replica int) bool {
+		_, serves := core.Uplink.Serving(now, replica)
+		return serves
+	}}
+	unusable, err := g.door.keys.Take(now, g.door.unix(), from, frame)
+	if unusable != nil {
+		g.hub.Log.Info("a replica's stored ticket keys are of no use", "error", unusable)
 	}
-	theirs, err := seal.DecodeRing(frame.Body())
-	if err != nil {
-		return err
-	}
-	d.epochs[replica] = theirs.Epoch
-	// A replica that does not serve may not yet have applied the last revocation.
-	uplink := d.hub.Core.Uplink
-	maps.DeleteFunc(d.epochs, func(replica int, _ uint64) bool {
-		_, serves := uplink.Serving(now, replica)
-		return !serves
-	})
-	ring := d.ring.Load().InAgreedEpoch(slices.Collect(maps.Values(d.epochs)), uplink.Size())
-	if len(d.epochs) == 0 {
-		return nil // an edge with some keys tells the holders of the others to get new tickets
-	}
-	for _, stored := range d.stored {
-		ring = ring.Merge(d.unix(), stored)
-	}
-	maps.DeleteFunc(d.stored, func(_ int, stored *seal.Ring) bool { return stored.Epoch <= ring.Epoch })
-	d.ring.Store(ring.Merge(d.unix(), theirs))
-	return nil
-}
-
-func (d *Door) merge(theirs *seal.Ring) {
-	d.ring.Store(d.ring.Load().Merge(d.unix(), theirs))
+	return err
 }
 
 // Ticket answers the gateway of a connection that asks for one. Its group's hub must be locked.
@@ -97,7 +73,7 @@ func (d *Door) Ticket(id *edge.Identity, conn *tls.Conn) *wire.Ticket {
 	if err != nil || len(d.sockets) == 0 || int64(c.unix()) > d.OwnExpiry().Unix() {
 		return new(wire.Ticket)
 	}
-	return c.desk.StampedTicket(d.ring.Load(), c.unix(), id, uint32(state.PeerCertificates[0].NotAfter.Unix()), (*seal.Keys)(keys), d.stampFor(state))
+	return c.desk.StampedTicket(d.keys.Ring(), c.unix(), id, uint32(state.PeerCertificates[0].NotAfter.Unix()), (*seal.Keys)(keys), d.stampFor(state))
 }
 
 func (d *Door) stampFor(state tls.ConnectionState) uint8 {

@@ -263,13 +263,13 @@ func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, 
 		p.hub.Uploads = hubs[0].Uploads
 	}
 	s.hub, s.datagrams = hubs[0], datagramdoor.New(cfg.Cluster, cfg.TicketKey, hubs...)
-	s.links()[0].Keys, s.datagrams.OwnExpiry = s.datagrams, func() time.Time { return cfg.Credential.Current().Expires }
+	s.datagrams.OwnExpiry = func() time.Time { return cfg.Credential.Current().Expires }
 	s.live = groups.NewLive(first, cfg.GroupMap().Wire())
 	s.datagrams.Rotation = func() datagrams.Rotation { return cfg.Credential.Current().Trust }
 	s.datagrams.SetMap(s.live.First.Map)
 	s.mqtt, s.kafka = mqttdoor.New(s.live), kafkadoor.New(s.live, cfg.Cluster.String())
-	for _, l := range s.links() {
-		l.Kafka = s.kafka
+	for index, l := range s.links() {
+		l.Kafka, l.Keys = s.kafka, s.datagrams.KeysFor(hubs[index])
 	}
 	s.acceptor = accept.New(maxSockets, options.MaxHandshakes, s.live.First.Behind, s.hub.Sparse)
 	s.desk = signing.NewDesk(s.live.First.CertificateTime, s.checkRevoked, s.hub.Sparse)

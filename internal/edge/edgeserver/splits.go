@@ -48,7 +48,7 @@ func (sp *splits) open(m *wire.Map) (groups.Child, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.links.Kafka = s.kafka
+	p.links.Kafka, p.links.Keys = s.kafka, s.datagrams.KeysFor(p.hub)
 	ctx, stop := context.WithCancel(s.life)
 	s.runLinks(ctx, p)
 	return &child{p, sp, stop}, nil

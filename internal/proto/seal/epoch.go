@@ -12,11 +12,16 @@ func (ring *Ring) InAgreedEpoch(named []uint64, replicas int) *Ring {
 	if len(named) == 0 {
 		return ring
 	}
-	named = slices.Sorted(slices.Values(named))
-	reached := named[(len(named)-1)/2] // by more than half
-	lower, _ := slices.BinarySearch(named, ring.Epoch)
+	reached := AgreedEpoch(named)
+	lower, _ := slices.BinarySearch(slices.Sorted(slices.Values(named)), ring.Epoch)
 	if reached > ring.Epoch || lower > replicas/2 {
 		return ring.emptied(reached)
 	}
 	return ring
 }
+
+// AgreedEpoch returns the latest that more than half of the named epochs have reached. There must be some.
+func AgreedEpoch(named []uint64) uint64 { return slices.Sorted(slices.Values(named))[(len(named)-1)/2] }
+
+// Emptied returns the ring without its keys.
+func (ring *Ring) Emptied() *Ring { return ring.emptied(ring.Epoch) }

@@ -7,6 +7,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"slices"
 
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -26,17 +27,28 @@ const (
 //
 // The fingerprint shows a replica whether the keys have changed, and nothing else.
 type Locker struct {
+	secret      [32]byte
+	cluster     [16]byte
 	aead        cipher.AEAD
 	fingerprint []byte // its key
 }
 
 // NewLocker returns the locker of a cluster's edges, which share the secret.
 func NewLocker(secret [32]byte, cluster [16]byte) *Locker {
-	keys, err := hkdf.Key(sha256.New, secret[:], cluster[:], "harrowgate locked ticket keys 1", 2*secretSize)
+	return newLocker(secret, cluster, "harrowgate locked ticket keys 1")
+}
+
+// For returns the locker for the copy that another group than the first keeps, in one of that group's own epochs.
+func (l *Locker) For(group int, epoch uint64) *Locker {
+	return newLocker(l.secret, l.cluster, fmt.Sprintf("harrowgate spare ticket keys 1, group %d, epoch %d", group, epoch))
+}
+
+func newLocker(secret [32]byte, cluster [16]byte, purpose string) *Locker {
+	keys, err := hkdf.Key(sha256.New, secret[:], cluster[:], purpose, 2*secretSize)
 	if err != nil {
 		panic(err) // the sizes are fixed
 	}
-	return &Locker{aead: newAEAD(keys[:secretSize]), fingerprint: keys[secretSize:]}
+	return &Locker{secret: secret, cluster: cluster, aead: newAEAD(keys[:secretSize]), fingerprint: keys[secretSize:]}
 }
 
 // Append appends a ring as a LockedKeys frame.

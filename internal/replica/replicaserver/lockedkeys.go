@@ -44,10 +44,18 @@ func (s *server) loadLockedKeys() {
 	}
 }
 
-// offerLockedKeys gives a new link what the file held, ahead of any newer keys.
+// offerLockedKeys gives a new link what the file held, ahead of any newer keys. Another
+// group than the first has no other keys, so it gives the latest that it has been sent.
 func (s *server) offerLockedKeys(out *sendQueue) {
-	if found := s.lockedKeys.found; found != nil {
-		s.enter(func() { s.post(out, wire.End(append(wire.Begin(nil, wire.TypeLockedKeys), found...), 0)) })
+	k := &s.lockedKeys
+	k.mu.Lock()
+	body := k.found
+	if s.config.Group().Index != 0 && k.latest != nil {
+		body = k.latest
+	}
+	k.mu.Unlock()
+	if body != nil {
+		s.enter(func() { s.post(out, wire.End(append(wire.Begin(nil, wire.TypeLockedKeys), body...), 0)) })
 	}
 }
 
