@@ -35,7 +35,7 @@ A model that wrote none of the changes reviewed them, from `d6833629` (0.5.0) to
 - **As strict or stricter:** suspensions, handshakes of a large fleet, `export`, `backup verify`, and kafka-go at a loss.
 - **Ousted MQTT connections:** the old test forbade an open, which the cluster now refuses in format 6. Two tests cover the two halves.
 - **Returning MQTT filters:** the passing test is at the exact bound, of 14 others with commands. With 15 it failed in five runs of five, as the known issues say.
-- **kafka-python:** the test that no records come beside the error went with that rule, which had failed. The test with real interpreters skips unless `HARROWGATE_KAFKA_PYTHONS` is set. CI should set it, since the project's own peer missed that failure.
+- **kafka-python:** the test that no records come beside the error went with that rule, which had failed. The test with real interpreters skips unless `HARROWGATE_KAFKA_PYTHONS` is set. The project's own peer missed that failure, so CI now sets it, with four releases from conda-forge.
 - **`--exec`:** one test went with the fix that was undone. The bug keeps an expected failure.
 
 ## Arguments since `44b6f031` that nothing more can be done
