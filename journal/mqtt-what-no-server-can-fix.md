@@ -32,6 +32,7 @@ On the next connection both answer the PUBREL with a plain PUBCOMP. The edge doe
 | At QoS 2, a clean session's goodbye can lose a command. | `subscribe.simple` reads the PUBREL, and leaves without a PUBCOMP. | The program leaves while a proxy has the PUBREL, and the proxy closes in good order. | It counts the goodbye, logs that, and calls a fleet command `may_have_had`. Otherwise the first program, which worked with 0.5.0, would run one command for ever. |
 | In MQTT 3.1.1 [a refused message](bugs/mqtt-311-bad-message-blocks-client.md) can be overlooked. | A device repeats it first on every connection. Closing there keeps all its later readings out. | `mosquitto_pub -l` does the same, and takes the last PUBACK for all. | It never acknowledges that message, stores the later ones, and then closes. |
 | [The packet ids run out.](mqtt-packet-ids.md) | Each id has been published twice, and libmosquitto has had both copies. Any PUBREL hands on an old message. | The first copies were lost, or the program has restarted, or it is on Paho. Any id is safe, and refusing them all stops it for good. | It gets the same packets. It uses the oldest id. |
+| libmosquitto gets a record twice, if its link fails before the PUBREC arrives and again before the PUBCOMP does. | It has two copies, and has had one PUBREL. Another hands on the second. | That PUBREL was lost, or the client keeps one copy as it should. Without another PUBREL the record is lost, or its id never freed. | It sends the PUBREL, as the standard requires, and calls a fleet command `may_have_had`. `mosquitto_sub` 2.0.11 showed it. |
 | A persistent session gives way to a ninth. | The eight clients return. | The device makes up an identifier at each start. Refusing the ninth shuts it out, and keeping all needs endless room. | Nothing differs until one returns. It forgets the one that has been away longest, unless that could double a message, and its CONNACK says so. |
 | A will follows a goodbye that died with its edge. | The DISCONNECT reached the edge, which died before it could log that. | The client died too. | The replicas see the same, and MQTT does not acknowledge a DISCONNECT. The will is stored. |
 | A client drops a message when its session is called absent after a salvage. | It had subscribed in the lost time, and does so again only if its session is absent. | It had not, and has begun a message since its last connection. | The CONNECT is the same. It says absent, after one connection for finishing. A client that first published in the lost time does not get that. |

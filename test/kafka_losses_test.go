@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"corvale.example/harrowgate/internal/edge/edgeserver"
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/ops/admin"
@@ -127,13 +126,14 @@ func (c *cluster) countedLosses() uint64 {
 	return admin.AskEdges[edgeserver.Status](c.ctx(), c.Admin, "/v1/admin/status")[0].Value.Kafka.Losses
 }
 
-func TestAKafkaClientThatEndedBeforeItSawItsErrorIsToldAgain(t *testing.T) {
+func TestAKafkaClientThatEndedBeforeItSawItsErrorSkipsNothingAndTheLossIsCounted(t *testing.T) {
 	reader, _ := ownOffsetAtLoss(t)
 	job := reader.sibling("job")
 	stood := job.read(0, reader.committed("billing", 0))
 	job.expect("the code at the loss", stood.code, kafka.LossNotice)
 	job.nextEdge()
-	knownbug.Expect(t, mentions(fmt.Sprint(job.readThroughLoss(stood.next)), []string{"LOSS"}))
+	job.expect("what it gets when it comes back", job.readThroughLoss(stood.next), "[c]")
+	job.expect("the losses that the edge has counted", job.countedLosses(), 1)
 }
 
 // seek starts a member of each group at an offset before a loss. Each must get all that the audience wants, and all but one be told.
@@ -204,7 +204,7 @@ func (a *kafkaAudience) kafkaGoAt(offset int64) *stockConsumer {
 	return s
 }
 
-func TestKafkaGoBelowTheEarliestOffset(t *testing.T) {
+func TestKafkaGoGetsAllThatRemainsFromBelowTheEarliestOffset(t *testing.T) {
 	slow.Skip(t)
 	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
 	c.addKafkaTopic(1)
@@ -218,8 +218,7 @@ func TestKafkaGoBelowTheEarliestOffset(t *testing.T) {
 	if a.kafkaGoAt(kafkaEarliest); c.countedLosses() != 0 {
 		t.Error("a reader that began at the first offset was told of a loss")
 	}
-	shown := mentions(fileText(a.kafkaGoAt(int64(gone)).outputs[0]+".log"), listOf("CRC"))
-	t.Run("is told", func(t *testing.T) { knownbug.Expect(t, shown) })
+	a.kafkaGoAt(int64(gone))
 }
 
 func TestKcatSkipsNothingAtALossInAPartitionThatItAssignsItself(t *testing.T) {

@@ -14,7 +14,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"corvale.example/harrowgate/client"
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/proto/kafka"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -78,15 +77,6 @@ func TestAnOldKafkaPythonThatCanReadOnlyOnePartitionIsToldOfALoss(t *testing.T) 
 	reader.expect("whether it is told", isTold(reader.sibling("job"), 4), true)
 }
 
-func TestAnOldKafkaPythonThatSeeksOverALossIsTold(t *testing.T) {
-	reader, isTold := pythonAtALoss(t, 2)
-	var shown error
-	if !isTold(reader.sibling("job"), 4) {
-		shown = errors.New("it got no error")
-	}
-	knownbug.Expect(t, shown)
-}
-
 func TestANewKafkaPythonIsMovedOnInAPartitionWithoutRecords(t *testing.T) {
 	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	c.addKafkaTopic(2)
@@ -124,7 +114,7 @@ func TestAKafkaMemberCanJoinInTheVersionsThatAiokafkaSends(t *testing.T) {
 func TestPythonsKafkaClientsThatSeekOverALossSkipNothing(t *testing.T) {
 	pythons := filepath.SplitList(os.Getenv("HARROWGATE_KAFKA_PYTHONS"))
 	if len(pythons) == 0 {
-		t.Skip("HARROWGATE_KAFKA_PYTHONS lists no interpreter")
+		t.Skip("HARROWGATE_KAFKA_PYTHONS lists no interpreter; .ci/run installs some")
 	}
 	const shares, backlog = 4, 2100 // so that the error comes while several polls hand out an earlier response
 	c := startCalm(t, local.Options{Replicas: 3, Edges: 2})
@@ -154,6 +144,7 @@ func TestPythonsKafkaClientsThatSeekOverALossSkipNothing(t *testing.T) {
 	writes.Wait()
 	c.command(argv("topics meters/faulty --delete --discard"))
 	for _, python := range pythons {
+		ran := false
 		for _, library := range []string{"kafka", "aiokafka"} {
 			release, err := exec.Command(python, "-c", fmt.Sprintf("print(__import__(%q).__version__, end='')", library)).Output()
 			if err != nil {
@@ -169,6 +160,10 @@ func TestPythonsKafkaClientsThatSeekOverALossSkipNothing(t *testing.T) {
 				t.Errorf("%s was not told of the loss", s.name)
 			}
 			t.Log(s.name, "has all that remain")
+			ran = true
+		}
+		if !ran {
+			t.Errorf("%s can import neither library", python)
 		}
 	}
 }

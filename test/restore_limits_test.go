@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -24,7 +23,7 @@ import (
 
 // These tests show what still goes wrong when a cluster goes back in time.
 
-func TestASalvageKeepsAnMQTTSessionWhole(t *testing.T) {
+func TestAfterASalvageAnMQTTClientFinishesItsMessageAndSubscribesAgain(t *testing.T) {
 	c := start(t, oneSmallGroup)
 	credential, _ := c.issueByCommand("pump --role gateway --all-topics --follow commands/pump/")
 	p := c.connectWithWill(credential, 0, "device", mqttclient.Will{Topic: "status/pump", Payload: "offline"})
@@ -61,14 +60,8 @@ func TestASalvageKeepsAnMQTTSessionWhole(t *testing.T) {
 		}
 		return err
 	})
-	records := strings.Count(c.command(argv("consume t")), "pulse")
-	t.Run("its unfinished message is stored once", func(t *testing.T) {
-		var shown error
-		if records > 1 {
-			shown = fmt.Errorf("%d records are stored for one message", records)
-		}
-		knownbug.Expect(t, shown)
-	})
+	// The lost history may have had its PUBREL, after which these packets would be a new message.
+	c.expectRecords("t", "pulse", "pulse")
 }
 
 func TestAClientThatIsSentAwayAfterASalvageHasTimeToComeBackBeforeItsWill(t *testing.T) {

@@ -7,8 +7,8 @@
 - **What failed:** never sending records beside the error. One `poll` also gathers what is left of earlier responses, and other edges'. That was how 2.1.1 lost its 400.
 - **Rejected, by the clients' source:** a code that is only logged. 2.0 logs `UNKNOWN_SERVER_ERROR`, but 2.1 raises it, and sends the same Fetch if `api_version` is 0.11.
 - **Run:** 2.0.2, 2.0.6, 2.1.1, 2.3.0 and aiokafka 0.10.0. No release of 2.2 could be had, nor a later one of 2.1.
-- **Still open:** the older releases are not told, even with `auto.offset.reset=none`, as they were by 0.5.0. Every error that they raise can drop records, and `OFFSET_OUT_OF_RANGE` sends them to the end by default. The edge logs and counts the loss.
+- **The limit:** the older releases are not told, even with `auto.offset.reset=none`, as they were by 0.5.0. Every error that they raise can drop records, and `OFFSET_OUT_OF_RANGE` sends them to the end by default. The edge logs and counts the loss.
 - **Cost:** nor is a later release told if both its `api_version` and its `client_id` are set, since it then fetches just as 2.1 does.
-- **Test:** `TestPythonsKafkaClientsThatSeekOverALossSkipNothing` runs the interpreters that `HARROWGATE_KAFKA_PYTHONS` lists, of which CI has none. `TestKafkaPythonGetsTheErrorAtALossOnlyIfItDropsNoRecordsThere` and `TestAnOldKafkaPythonThatCanReadOnlyOnePartitionIsToldOfALoss` use the project's own peer. `TestAnOldKafkaPythonThatSeeksOverALossIsTold` shows what is open.
+- **Test:** `TestPythonsKafkaClientsThatSeekOverALossSkipNothing` runs the interpreters that `HARROWGATE_KAFKA_PYTHONS` lists, which in CI are kafka-python 2.0.2, 2.1.1 and 2.3.0, and aiokafka 0.10.0. `TestKafkaPythonGetsTheErrorAtALossOnlyIfItDropsNoRecordsThere` and `TestAnOldKafkaPythonThatCanReadOnlyOnePartitionIsToldOfALoss` use the project's own peer.
 
 **Checked independently, by a model:** By reading only. What is open holds for a fetch from several partitions: no request shows the reset policy, or what a `poll` has gathered.

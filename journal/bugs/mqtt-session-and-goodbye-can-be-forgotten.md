@@ -1,4 +1,4 @@
-# Open: an MQTT session can end early, and a will can follow a goodbye
+# A limit: an MQTT session can end early, and a will can follow a goodbye
 
 - **Found by:** reading the documents, by a model.
 - **How it shows:** A persistent session is not present after its credential has used many other client identifiers. A client sends DISCONNECT to an edge that then dies, and its will is stored.
@@ -8,6 +8,6 @@
 - **Not chosen:** Refusing the ninth would keep a device that makes up its identifiers out for good in MQTT 3.1.1, where no session expires. With the limit of 7 days, eight restarts would still cost it a week. Sparing only sessions that have been resumed does not help, since such a device resumes its own after each failed link.
 - **Cost:** Format 6. A CONNECT looks up 32 seats in place of 16, and up to 16 sessions hold a gateway's commands.
 - **Why the rest is open:** [No server can tell](../mqtt-what-no-server-can-fix.md#further-limits) whether a client will return, or whether a dead edge had read a goodbye. With bounded room, some session must give way or some device stay out for good.
-- **Test:** `TestAGatewaysNinthPersistentMQTTSessionOutlastsASeventeenth` and `TestAGoodbyeThatDiesWithItsEdgeDropsTheWill` are expected to fail.
+- **Test:** `TestOnlyAGatewaysExtraMQTTSessionGivesWayToASeventeenth` and `TestAGoodbyeThatDiesWithItsEdgeLeavesTheWillToBeStoredOnce`.
 
 **Checked independently, by a model:** By reading only. It holds that with bounded room a session must give way or a device stay out: 17 clients that return and one that has made up 17 identifiers look alike. Forgetting is still a choice, since refusing the CONNECT loses nothing. Left to try: refuse in MQTT 5, which has a reason code for that, or state a shorter Session Expiry Interval in the CONNACK of an extra session.

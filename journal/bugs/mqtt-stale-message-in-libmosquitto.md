@@ -6,4 +6,4 @@
 - **Fix:** Deliveries [reuse the few ids](../mqtt-packet-ids.md) that are known to be free, and draw others from a count that outlasts the session.
 - **Test:** `TestMosquittoGetsEachRecordOnceAfterThousandsOfFailuresWithAFullWindow` and `TestACleanStartAvoidsTheIDsOfUnreleasedMessages` in `internal/edge/mqttconn`; `TestAStockClientWithoutASessionNeverRunsACancelledCommandThatItHolds` in `test`; the simulator.
 - **Cost:** A clean session waits for a commit when it needs more ids than it has had. Its credential keeps a seat for the count.
-- **Still open:** The ids run out in the end, which [no server can prevent](../mqtt-what-no-server-can-fix.md#further-limits). `TestASessionThatHasGivenUpEveryPacketIDUsesNoneAgain` is expected to fail. If a salvage or the limit on receipts forgets all of a credential's sessions, its new count can meet a held id by chance.
+- **The limit:** The ids run out in the end, which [no server can prevent](../mqtt-what-no-server-can-fix.md#further-limits). `TestAPacketIDThatWasGivenUpIsUsedAgainOnlyAfterAllOthers` shows how late. If a salvage or the limit on receipts forgets all of a credential's sessions, its new count can meet a held id by chance.

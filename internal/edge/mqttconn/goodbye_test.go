@@ -104,3 +104,12 @@ func TestAGoodbyeInPlaceOfAPubCompProvesNoDelivery(t *testing.T) {
 		t.Errorf("the advances are %+v, and the edge logs %+v", r.positions, r.notes)
 	}
 }
+
+// These are the packets of Paho's subscribe.simple, and of a client that has not read the command.
+func TestAGoodbyeInPlaceOfAPubAckConfirmsNothing(t *testing.T) {
+	r := listeningRig(t, 1, 10)
+	r.deliverTo(1, wire.Delivery{}, record(11, "own/valve"))
+	if r.expect("publish own/valve"); r.leave() {
+		t.Errorf("the advances are %+v", r.positions)
+	}
+}

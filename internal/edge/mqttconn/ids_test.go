@@ -1,6 +1,7 @@
 package mqttconn
 
 import (
+	"math"
 	"slices"
 	"strconv"
 	"testing"
@@ -77,5 +78,16 @@ func TestACleanStartAvoidsTheIDsOfUnreleasedMessages(t *testing.T) {
 	}
 	if drawn := r.kept.Drawn - session.Drawn; drawn > assumedMaximum {
 		t.Errorf("the connection has drawn %d ids", drawn)
+	}
+}
+
+func TestAPacketIDThatWasGivenUpIsUsedAgainOnlyAfterAllOthers(t *testing.T) {
+	r := exactRig(t)
+	givenUp, others := r.drawID(0), 0
+	for r.drawID(0) != givenUp {
+		others++
+	}
+	if others != math.MaxUint16-2 { // all but that one and emptyID
+		t.Errorf("it comes again after %d others", others)
 	}
 }

@@ -307,12 +307,12 @@ func (c *Conn) stored(cmd *command, replies []wire.Reply) {
 }
 
 func (c *Conn) refusalOf(m *message, reply *wire.Reply) *mqtt.Error {
-	switch {
-	case reply.Offset == wire.RefusedForbidden:
+	switch reply.Offset {
+	case wire.RefusedForbidden:
 		return c.forbidden(m.Topic)
-	case reply.Offset == wire.RefusedMQTTRetained:
+	case wire.RefusedMQTTRetained:
 		return mqtt.Errorf(mqtt.OverQuota, "the retained messages of %q, or of the cluster, have no room for one on %q", c.config.Name, m.Topic)
-	case reply.Offset == wire.RefusedMQTTTag:
+	case wire.RefusedMQTTTag:
 		return mqtt.Errorf(mqtt.Unsupported, "%s %d is that of another message, or is below the session's highest %d, so that it may be", tagProperty, m.tag, wire.MaxMQTTTags)
 	}
 	return mqtt.Errorf(mqtt.OverQuota, "topic %q is new, and the cluster or %q has as many topics as it may", m.Topic, c.config.Name)

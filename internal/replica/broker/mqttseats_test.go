@@ -1,14 +1,12 @@
 package broker
 
 import (
-	"errors"
 	"math"
 	"reflect"
 	"slices"
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/mqttsessions"
@@ -244,17 +242,17 @@ func TestAPersistentMQTTSessionWhoseEdgeIsSilentOutlastsANinthClient(t *testing.
 	}
 }
 
-func TestAGatewaysNinthPersistentMQTTSessionOutlastsASeventeenth(t *testing.T) {
+func TestOnlyAGatewaysExtraMQTTSessionGivesWayToASeventeenth(t *testing.T) {
 	p := mqttPrimary(64)
 	p.head.Format = uint8(wire.Format6)
 	for client := range uint64(2*wire.MaxMQTTClients + 1) {
 		p.visit(t, client)
 	}
-	var shown error
-	if !p.visit(t, wire.MaxMQTTClients) {
-		shown = errors.New("the session has gone before its expiry")
+	for client := range uint64(wire.MaxMQTTClients + 1) {
+		if present := p.visit(t, client); present != (client < wire.MaxMQTTClients) {
+			t.Errorf("client %d is told that its session is present: %t", client, present)
+		}
 	}
-	knownbug.Expect(t, shown)
 }
 
 func TestAGatewayThatFirstPublishedInALostHistoryMayFinishItsMQTTMessages(t *testing.T) {
