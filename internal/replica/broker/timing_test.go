@@ -87,6 +87,7 @@ func TestAFarDeadlineIsTakenUnlessTheLogMayHaveGoneBack(t *testing.T) {
 func refusalAfterAJump(t *testing.T, ahead time.Duration) uint64 {
 	p := newPrimary2(nil)
 	p.upgradeTo(wire.Format5)
+	p.upgradeTo(wire.Format6) // one format at a time, so without a stop
 	p.upgradeTo(wire.LatestFormat)
 	deadline := p.head.Clock + millis(ahead)
 	p.head.Clock += millis(wire.ClockJump)

@@ -78,7 +78,7 @@ func TestAReaderThatBeganInFormat4MayHaveMissedWhatWasReleasedThen(t *testing.T)
 	}
 }
 
-func TestAMarkedCursorPassesNoLossOnceLossesHaveDates(t *testing.T) {
+func TestAMarkedCursorOfFormat4PassesNoLossOnceLossesHaveDates(t *testing.T) {
 	p := withADiscard(t)
 	marked := wire.Fetch{After: p.readOne(t, "", wire.Place{}).Through, Accepted: wire.BeforeFormat5}
 	if _, last := p.fetchAll(t, marked); last.Result != wire.OK || !last.Released {
