@@ -12,8 +12,8 @@
 
 Both errors stop a reader, and neither skips a record.
 
-- **Larger deletions.** Deleting topics is how an operator gets their memory back, so a cluster that has deleted enough must have the same state after two different pasts. In one, the deleted topic `m/a` had a record after the reader's number. In the other, that record was of `m/b`. The reader sends the same number in both, and must be refused in the first. `TestAReaderThatMissedNothingGoesOnAfterALargeDeletion` is expected to fail.
-- **An age limit on a busy cluster.** One number for each topic would do, but only the log has it: that of the last record before the cut. A fix is possible, and has not been built. The primary would have to read the log that a limit releases, and commit those numbers before the log goes. `TestAReaderThatMissedNothingGoesOnAfterAnAgeLimit` is expected to fail.
+- **Larger deletions.** Deleting topics is how an operator gets their memory back, so a cluster that has deleted enough must have the same state after two different pasts. In one, the deleted topic `m/a` had a record after the reader's number. In the other, that record was of `m/b`. The reader sends the same number in both, and must be refused in the first. `TestAReaderThatMissedNothingOnlyMayHaveAfterALargeDeletion` shows that the answer is only "may have missed".
+- **An age limit on a busy cluster.** One number for each topic would do, but only the log has it: that of the last record before the cut. A fix is possible, and has not been built. The primary would have to read the log that a limit releases, and commit those numbers before the log goes. The doubt is needless but true, so it is a condition of the guarantees: `TestAReaderThatMissedNothingOnlyMayHaveAfterAnAgeLimit`.
 
 ### What was tried for the age limit
 

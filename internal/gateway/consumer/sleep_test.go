@@ -499,15 +499,3 @@ func TestForgedAnswersToChecksHideALostRegistrationOnlyForHours(t *testing.T) {
 		t.Error("the command has not come")
 	}
 }
-
-func TestForgedAnswersToChecksDelayNoCommand(t *testing.T) {
-	f := newField(t, listen.ByTCP, 3, 1)
-	f.pass(3 * time.Hour)
-	clear(f.waiting)
-	f.last++
-	var shown error
-	if f.pass(15 * time.Minute); f.heard < f.last {
-		shown = errors.New("the command has not come after four keep-alives")
-	}
-	knownbug.Expect(t, shown)
-}

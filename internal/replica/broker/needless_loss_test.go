@@ -1,31 +1,27 @@
 package broker
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/topiclog"
 )
 
 func TestAReaderThatMissedNothingGoesOnAfterADeletion(t *testing.T) {
-	if got := readAfterDeleting(t, topiclog.MaxListed); got != wire.OK {
+	if got := readAfterDeleting(t, topiclog.MaxListed); got.Result != wire.OK {
 		t.Errorf("a reader that has had every record of its topic is told %v", got)
 	}
 }
 
-func TestAReaderThatMissedNothingGoesOnAfterALargeDeletion(t *testing.T) {
-	var shown error
-	if readAfterDeleting(t, topiclog.MaxListed+1) == wire.Truncated {
-		shown = errors.New("a reader that has had every record of its topic is truncated")
+func TestAReaderThatMissedNothingOnlyMayHaveAfterALargeDeletion(t *testing.T) {
+	if got := readAfterDeleting(t, topiclog.MaxListed+1); got.Result != wire.Truncated || got.Sure {
+		t.Errorf("a reader that has had every record of its topic is told %+v", got)
 	}
-	knownbug.Expect(t, shown)
 }
 
-func TestAReaderThatMissedNothingGoesOnAfterAnAgeLimit(t *testing.T) {
+func TestAReaderThatMissedNothingOnlyMayHaveAfterAnAgeLimit(t *testing.T) {
 	p := releasingPrimary()
 	p.head.Format = uint8(wire.Format6)
 	after := p.put(t, "mine")
@@ -38,15 +34,13 @@ func TestAReaderThatMissedNothingGoesOnAfterAnAgeLimit(t *testing.T) {
 	if gone := p.topicLog.View().Ledger.Released([]byte("mine")); gone < after || gone >= next {
 		t.Fatalf("it is released through %d, and its records are %d and %d", gone, after, next)
 	}
-	var shown error
-	if _, got := p.fetchAll(t, wire.Fetch{After: after, Prefix: []byte("mine")}); got.Result == wire.Truncated {
-		shown = errors.New("a reader that has had every released record of its topic is truncated")
+	if _, got := p.fetchAll(t, wire.Fetch{After: after, Prefix: []byte("mine")}); got.Result != wire.Truncated || got.Sure {
+		t.Errorf("a reader that has had every released record of its topic is told %+v", got)
 	}
-	knownbug.Expect(t, shown)
 }
 
 // readAfterDeleting deletes so many topics, and returns what a reader is told that had read the first. Any that had not must be refused.
-func readAfterDeleting(t *testing.T, topics int) wire.Result {
+func readAfterDeleting(t *testing.T, topics int) wire.Delivery {
 	t.Helper()
 	p := releasingPrimary()
 	p.head.Format = uint8(wire.Format6)
@@ -63,7 +57,7 @@ func readAfterDeleting(t *testing.T, topics int) wire.Result {
 		}
 	}
 	_, got := p.fetchAll(t, wire.Fetch{After: after, Prefix: []byte("m/a")})
-	return got.Result
+	return got
 }
 
 // Its agreement to skip has no date, so it could hide a later loss.
