@@ -164,7 +164,7 @@ func TestTheSinkRefusesWhatWouldLoseOrDoubleRows(t *testing.T) {
 	o.store("gone", 1)
 	o.command(argv("topics --delete --discard t"))
 	later := o.store("later", 1)
-	o.commandFails(o.sink("t"), "--skip-released")
+	o.commandFails(o.sink("t"), "--skip-released", `consume "t" --from BACKUP --json --since 2`)
 	o.command(o.sink("t", "--skip-released"))
 	o.expectPayloads(stored, later)
 

@@ -50,6 +50,9 @@ it votes or answers.`,
 		if err != nil {
 			return err
 		}
+		if _, err := op.cluster.Authority(); err != nil {
+			return err
+		}
 		if *budget != 0 && *budget < config.MinDiskBudget {
 			return fmt.Errorf("--disk-budget is %v; it must be at least %v", *budget, config.MinDiskBudget)
 		}

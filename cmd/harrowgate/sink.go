@@ -3,11 +3,11 @@ package main
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/spf13/cobra"
 
-	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/sink/postgres"
 )
 
@@ -53,11 +53,11 @@ several workers divide the gateways among them.`,
 			cfg.Consumer, cfg.Follow, cfg.Timeout = source.cfg, source.follow, source.timeout
 			cfg.Tell = func(notice string) { fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate:", notice) }
 			rows, err := postgres.Run(cmd.Context(), cfg)
-			switch {
+			switch missed, hasMissed := errors.AsType[*postgres.MissedError](err); {
 			case errors.Is(err, postgres.ErrUnrelated):
 				return fmt.Errorf("%w. If this is the right cluster, run this again with --other-cluster, which stores no record twice", err)
-			case errors.Is(err, client.ErrTruncated):
-				return adviseSkipping(err)
+			case hasMissed:
+				return fmt.Errorf("%w. A backup may have the missing records: %s", adviseSkipping(err), replayCommand(cfg.Consumer.Prefix, missed.Since))
 			case err != nil && (!cfg.Follow || cmd.Context().Err() == nil):
 				return err
 			}
@@ -71,4 +71,13 @@ several workers divide the gateways among them.`,
 	flags.StringVar(&table, "table", "", "the table, as `NAME` or SCHEMA.NAME; capitals count")
 	flags.BoolVar(&cfg.OtherCluster, "other-cluster", false, "add this cluster's records though the table has those of another")
 	return cmd
+}
+
+// replayCommand returns the command that prints a prefix's records from a backup, from a time on unless that is zero.
+func replayCommand(prefix string, since time.Time) string {
+	command := fmt.Sprintf("harrowgate consume %q --from BACKUP --json", prefix)
+	if !since.IsZero() {
+		command += " --since " + since.UTC().Format(time.RFC3339)
+	}
+	return command
 }

@@ -143,7 +143,9 @@ const (
 func (c Cluster) Authority() (*pki.Authority, error) {
 	file := c.authorityFile(authorityKeyFile)
 	authority, err := pki.LoadAuthority(file)
-	if err != nil {
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("this needs the cluster's authority, which this folder lacks, so run it from the folder that has authority/: %w", err)
+	} else if err != nil {
 		return nil, err
 	}
 	return authority.For(c.ID), owns(file, authority.Cluster(), c.AuthorityID())

@@ -117,6 +117,9 @@ func (s *sink) connectAndCopy(ctx context.Context) (outage bool, err error) {
 	if err == nil {
 		err = s.copyThroughRestores(ctx, conn)
 	}
+	if errors.Is(err, client.ErrTruncated) {
+		return false, &MissedError{err, s.copiedThrough(ctx, conn)}
+	}
 	if s.pace.patience > patience {
 		s.failing = time.Time{} // the transaction may only need more time, and the next connection shows whether the database answers
 	} else if errors.Is(err, errSilent) {
