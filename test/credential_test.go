@@ -28,7 +28,7 @@ func (c *cluster) writeList(names string) string {
 func (c *cluster) expectRevoked(name, file string, want bool) {
 	c.t.Helper()
 	c.agree()
-	words := map[bool]string{true: "that certificate is revoked", false: "no reason to refuse"}
+	words := map[bool]string{true: "that certificate is revoked", false: "show nothing against"}
 	c.command([]string{"credential", "inspect", name, "--file", file}, words[want])
 }
 

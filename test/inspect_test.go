@@ -35,7 +35,7 @@ func TestInspectDeniesNothingFromAStaleReplica(t *testing.T) {
 	c.must(primary.Kill(), backups[1].Kill())
 
 	c.expectUnknown("meter --request 2")
-	if out := c.expectUnknown(fmt.Sprint("steady --request 1 --session ", steady.session)); strings.Contains(out, "no reason to refuse") {
+	if out := c.expectUnknown(fmt.Sprint("steady --request 1 --session ", steady.session)); strings.Contains(out, "show nothing against") {
 		t.Errorf("a revoked credential was cleared:\n%s", out)
 	}
 	c.command(argv(fmt.Sprint("credential inspect meter --request 2 --session ", ended)), "did not run, and never will")
@@ -68,7 +68,7 @@ func TestInspectDoesNotClearAMistypedName(t *testing.T) {
 	c.issueByCommand("gw-7 --role gateway --topics meters/")
 	c.gateway("unrecorded").register(1)
 	for _, name := range []string{"gw-7", "unrecorded", "edge-0"} {
-		c.command(argv("credential inspect "+name), "no reason to refuse")
+		c.command(argv("credential inspect "+name), "show nothing against")
 	}
 	c.command(argv("credential inspect gw7"), "no credential is known to have this name")
 }

@@ -329,7 +329,7 @@ func TestReplaceCommand(t *testing.T) {
 	}
 	expectShutOut := func(r *local.Replica, predecessor string) {
 		c.command([]string{"credential", "inspect", r.Name, "--file", predecessor}, "that certificate is revoked")
-		c.command([]string{"credential", "inspect", r.Name, "--file", c.Config.CredentialPath(r.Name)}, "no reason to refuse")
+		c.command([]string{"credential", "inspect", r.Name, "--file", c.Config.CredentialPath(r.Name)}, "show nothing against")
 	}
 
 	_, backups := c.roles()

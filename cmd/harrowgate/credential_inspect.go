@@ -33,6 +33,7 @@ type inspection struct {
 	TagBeforeLoss bool                `json:"last_tag_before_loss,omitempty"` // later ones may have been acknowledged, and lost
 	Findings      []string            `json:"findings"`                       // reasons for which it may be refused
 	Edges         []throttledOnAnEdge `json:"throttled"`
+	edgesRefusals
 }
 
 type replicaMemory struct {
@@ -54,6 +55,8 @@ no longer known. The last tag, which is shown otherwise, says nothing of earlier
 Request numbers start again in each session. Without --session, --request means
 the live session, or else the last one that wrote anything, and the answer is
 "unknown" if that session did not reach the number and another may have.
+
+It also lists what each edge has lately refused that credential, by any protocol.
 
 Without a quorum, only what no later entry can change is given as an answer.`,
 		Example: `  harrowgate credential inspect gw-17 --dir grid
@@ -116,6 +119,7 @@ func (op *operator) inspect(ctx context.Context, name string) (*inspection, *adm
 		all, _ := op.throttled(ctx) // an edge that is down throttles nobody
 		in.Edges = orEmpty(slices.DeleteFunc(all, func(t throttledOnAnEdge) bool { return t.Name != name }))
 	})
+	wg.Go(func() { in.edgesRefusals = op.refusalsOf(ctx, name) })
 	answers := op.client.InspectCurrent(ctx, name)
 	wg.Wait()
 	var newest *admin.Credential
@@ -220,6 +224,9 @@ func (in *inspection) stateFindings(seen *admin.Credential, held *pki.Credential
 	for _, t := range in.Edges {
 		findings = append(findings, fmt.Sprintf("edge %d throttles it: %v", t.Edge, t.Cause))
 	}
+	for _, r := range in.Refusals {
+		findings = append(findings, r.describe())
+	}
 	return findings
 }
 
@@ -255,10 +262,14 @@ func (in *inspection) write(w io.Writer) {
 	for _, finding := range in.Findings {
 		fmt.Fprintf(w, "Note: %s.\n", finding)
 	}
+	if len(in.Unasked) > 0 {
+		fmt.Fprintf(w, "These edges did not say what they have refused: %s.\n", strings.Trim(fmt.Sprint(in.Unasked), "[]"))
+	}
 	if !in.Current {
 		fmt.Fprintln(w, "No replica in reach is known to be current, so all of this may be out of date.")
 	} else if len(in.Findings) == 0 {
-		fmt.Fprintf(w, "The cluster has no reason to refuse %s.\n", quote(in.Name))
+		fmt.Fprintf(w, "The replicas show nothing against %s, and no edge that answered remembers refusing it. "+
+			"An edge forgets when it restarts, and cannot tell whose handshake has failed.\n", quote(in.Name))
 	}
 }
 

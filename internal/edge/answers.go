@@ -36,6 +36,7 @@ func (c downlink) Answered(now time.Duration, waiter any, body []byte, m wire.Me
 		if waiter.brief && c.commands.spellOut(now, waiter, m) {
 			return
 		}
+		c.noteRefusals(waiter, body, m)
 		if answer != nil && answer.Result == wire.RetryLater {
 			waiter.body = c.commands.unpack(waiter, body) // it may wait for another try
 		}

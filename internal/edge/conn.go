@@ -93,18 +93,22 @@ func (c *Core) Open(now time.Duration, identity Identity, terms *Terms, closer C
 
 // refusal returns why a client may not connect or visit, or nil.
 func (c *Core) refusal(now time.Duration, key wire.Key, identity *Identity, terms *Terms) *wire.Error {
+	var reason *wire.Error
 	switch {
 	case identity.Role != Gateway && identity.Role != Consumer && identity.Role != Admin:
-		return forbidden("an edge serves gateways, consumers and admins, and %q has the role %s", identity.Name, identity.Role)
+		reason = forbidden("an edge serves gateways, consumers and admins, and %q has the role %s", identity.Name, identity.Role)
 	case c.Uplink.Commit() == 0:
 		// Until then the edge knows neither a commit number nor who is revoked.
 		return &wire.Error{Code: wire.CodeBusy, Text: "this edge has not yet heard from a serving replica"}
 	case identity.isRevoked(key, c.clientsRevokedBefore):
-		return revokedError(identity.Name)
+		reason = revokedError(identity.Name)
 	case c.hasEnded(now, identity):
-		return expiredError(identity.Name)
+		reason = expiredError(identity.Name)
+	default:
+		return cmp.Or(c.checkHome(key, identity, terms), c.checkWelcome(now, identity, terms))
 	}
-	return cmp.Or(c.checkHome(key, identity, terms), c.checkWelcome(now, identity, terms))
+	c.refused.add(identity.Name, terms, nil, reason.Text)
+	return reason
 }
 
 // attach adds a connection to its credential, which it makes if that is nil.
@@ -229,6 +233,7 @@ func Reason(err error) *wire.Error {
 
 func (c *Core) disconnect(now time.Duration, conn *Conn, reason *wire.Error) {
 	closer := conn.closer
+	c.refused.connection(conn, reason)
 	c.Closed(now, conn)
 	if closer != nil {
 		closer.Close(reason)

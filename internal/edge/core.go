@@ -87,6 +87,7 @@ type Core struct {
 	commands  commands
 
 	unsplittable unsplittable
+	refused      refusedList
 
 	prefetcher prefetcher
 }
@@ -184,6 +185,7 @@ func (c *Core) command(now time.Duration, conn *Conn, r *Request, asker Asker) (
 	cred.recognise(&r.summary)
 	switch {
 	case r.forbidden:
+		c.refused.request(conn, r.prefix, noRightToRead)
 		asker.Answer(&wire.Positioned{ID: r.id, Result: wire.Forbidden})
 	case r.kind == wire.KindPosition && !c.Uplink.InTouch(now):
 		c.commands.retryLater(now, conn, asker, &r.summary, 0)

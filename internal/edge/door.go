@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/edge/reads"
+	"corvale.example/harrowgate/internal/edge/refusals"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -50,6 +51,8 @@ type Outcome struct {
 // Terms are what a door's clients can do and may have. They are all that the
 // Core knows of a door, and must not change.
 type Terms struct {
+	// Door is the name under which refusals are noted. Those of a guest are left to its home.
+	Door refusals.Door
 	// Pipelined clients have many requests under way, and take any number of
 	// answers to each, at any time. So one answer may serve several copies of a
 	// request, and retry_later need not be the last word. Other clients get
@@ -80,6 +83,7 @@ type Terms struct {
 
 // StreamTerms are for the binary protocol over TLS.
 var StreamTerms = &Terms{
+	Door: refusals.TLS,
 	// A longer hold saves little more, and delays the news of a loss.
 	Pipelined: true, Hold: 50 * time.Millisecond, Patience: 500 * time.Millisecond,
 	GatewayConns: 8, OtherConns: 256,
@@ -90,6 +94,7 @@ var StreamTerms = &Terms{
 
 // CallTerms are for HTTPS.
 var CallTerms = &Terms{
+	Door: refusals.HTTPS,
 	// Consecutive calls often go to different edges, so that each looks early.
 	Hold: 10 * time.Millisecond, Patience: 100 * time.Millisecond,
 	GatewayConns: 256, OtherConns: 256,

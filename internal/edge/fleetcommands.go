@@ -92,6 +92,7 @@ func (c *Core) refusesFleet(now time.Duration, conn *Conn, r *Request, asker Ask
 	default:
 		return false
 	}
+	c.refused.request(conn, []byte(r.fleet.topics), reason)
 	asker.Answer(&wire.FleetAnswer{Token: r.id, Result: wire.Forbidden, Data: []byte(reason)})
 	return true
 }

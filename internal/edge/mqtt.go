@@ -4,12 +4,14 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/spare"
+	"corvale.example/harrowgate/internal/edge/refusals"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // MQTTTerms are for the MQTT door, which has one command of a connection under way at a time. The cluster decides
 // which of a gateway's clients have sessions, so there is room for those that wait for its answer.
 var MQTTTerms = &Terms{
+	Door:     refusals.MQTT,
 	Patience: 100 * time.Millisecond, GatewayConns: 8 * wire.MaxMQTTClients, OtherConns: 256, RefusesExcess: true, ConnectionCost: connectionCost,
 }
 

@@ -16,6 +16,7 @@ var ErrNoCursors = &wire.Error{Code: wire.CodeBusy, Text: "this edge has not hea
 // read returns a read that is permitted, or else answers it.
 func (c *Core) read(conn *Conn, r *Request, asker Asker) *reads.Request {
 	if r.forbidden {
+		c.refused.request(conn, r.prefix, noRightToRead)
 		asker.Answer(r.read.Refusal(wire.Forbidden))
 		return nil
 	}

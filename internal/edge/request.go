@@ -47,6 +47,7 @@ type Request struct {
 	summary
 	frameType wire.Type
 	forbidden bool   // a read or position outside the credential's topics
+	prefix    []byte // of that
 	body      []byte // of a command, as the log takes it
 	submit    wire.Submit
 	words     words       // of a submit
@@ -183,7 +184,7 @@ func (r *Request) noteSubmit(id *Identity) {
 
 func (r *Request) noteRead(id *Identity, read reads.Request) {
 	read.Gateway = id.Role == Gateway
-	r.read, r.forbidden = read, !id.coversReading(read.Prefix)
+	r.read, r.forbidden, r.prefix = read, !id.coversReading(read.Prefix), read.Prefix
 	if read.View == 0 {
 		read.Accepted = 0 // a replica in any format takes it: see wire.Fetch.Early
 	}
@@ -198,5 +199,5 @@ func (r *Request) notePosition(id *Identity, m *wire.Position) {
 	r.summary = summary{kind: wire.KindPosition, id: m.ID, brief: id.Role == Gateway && m.MayBeBrief()}
 	r.needs = m.Format()
 	// A deletion names no prefix; the cluster allows it only to the owner.
-	r.forbidden = m.Op != wire.PositionDelete && !id.coversReading(m.Prefix)
+	r.forbidden, r.prefix = m.Op != wire.PositionDelete && !id.coversReading(m.Prefix), m.Prefix
 }

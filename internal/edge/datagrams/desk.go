@@ -10,6 +10,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/edge/refusals"
 	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -31,6 +32,7 @@ var heldCredit = 2*seal.ReplyOverhead + wire.HeaderSize +
 	len((&wire.Answer{Known: true, Replies: make([]wire.Reply, wire.MaxWindow)}).Append(nil))
 
 var terms = &edge.Terms{
+	Door:      refusals.Datagram,
 	Pipelined: true, Hold: edge.StreamTerms.Hold, Patience: edge.StreamTerms.Patience,
 	GatewayConns: edge.StreamTerms.GatewayConns,
 }

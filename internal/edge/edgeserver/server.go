@@ -260,7 +260,7 @@ func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, 
 			return nil, err
 		}
 		hubs, first = append(hubs, p.hub), append(first, s.enlist(p))
-		p.hub.Uploads = hubs[0].Uploads
+		p.hub.Uploads, p.hub.Refusals = hubs[0].Uploads, hubs[0].Refusals
 	}
 	s.hub, s.datagrams = hubs[0], datagramdoor.New(cfg.Cluster, cfg.TicketKey, hubs...)
 	s.datagrams.OwnExpiry = func() time.Time { return cfg.Credential.Current().Expires }

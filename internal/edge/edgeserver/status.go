@@ -3,6 +3,7 @@ package edgeserver
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -13,6 +14,7 @@ import (
 	"corvale.example/harrowgate/internal/edge/kafkadoor"
 	"corvale.example/harrowgate/internal/edge/mqttconn"
 	"corvale.example/harrowgate/internal/edge/reads"
+	"corvale.example/harrowgate/internal/edge/refusals"
 	"corvale.example/harrowgate/internal/edge/signing"
 	"corvale.example/harrowgate/internal/edge/uplink"
 	"corvale.example/harrowgate/internal/edge/upload"
@@ -36,11 +38,12 @@ type Status struct {
 	Reading   reads.Stats         `json:"reading"`
 	Datagrams datagramdoor.Status `json:"datagrams"`
 	upload.Usage
-	MQTTConnections int               `json:"mqtt_connections"`
-	MQTTRefusals    map[string]uint64 `json:"mqtt_refusals"` // by reason
-	MQTTMissed      map[string]uint64 `json:"mqtt_missed"`   // likewise
-	Kafka           kafkadoor.Stats   `json:"kafka"`
-	Signer          signing.Status    `json:"signer"`
+	Refusals        map[refusals.Door]uint64 `json:"refusals"`
+	MQTTConnections int                      `json:"mqtt_connections"`
+	MQTTRefusals    map[string]uint64        `json:"mqtt_refusals"` // by reason
+	MQTTMissed      map[string]uint64        `json:"mqtt_missed"`   // likewise
+	Kafka           kafkadoor.Stats          `json:"kafka"`
+	Signer          signing.Status           `json:"signer"`
 
 	Groups []GroupStatus `json:"groups,omitempty"` // if there are several
 	// Lineups has the config.Lineup.Text of each group that has been resized, for operators whose folders are older.
@@ -58,7 +61,7 @@ func (s *server) status() Status {
 	if m := s.live.Now().Map; m.Version() > 0 {
 		status.Splits, _ = config.GroupMapOf(m) // the edge has read it before
 	}
-	status.MQTTMissed = s.mqtt.Misses()
+	status.Refusals, status.MQTTMissed = s.hub.Refusals.Counts(), s.mqtt.Misses()
 	status.MQTTConnections, status.MQTTRefusals, status.Kafka = s.mqtt.Connections(), s.mqtt.Refusals(), s.kafka.Stats()
 	for index := range s.live.Now().Set {
 		status.add(index, s.groupStatus(index))
@@ -94,14 +97,23 @@ func answerTimes(h uplink.Histogram) prometheus.Metric {
 	return prometheus.MustNewConstHistogram(answerTimesDesc, h.Count, h.Seconds, buckets)
 }
 
-func mqttMetrics(refusals, missed map[string]uint64) (metrics []telemetry.Metric) {
+func refusalMetrics(counts map[refusals.Door]uint64) (metrics []telemetry.Metric) {
+	for _, door := range refusals.Doors {
+		m := telemetry.Counter("edge_refusals_total", `Requests and connections refused for good. "credential inspect" shows a credential's.`, counts[door])
+		m.Labels = map[string]string{"door": string(door)}
+		metrics = append(metrics, m)
+	}
+	return metrics
+}
+
+func mqttMetrics(refused, missed map[string]uint64) (metrics []telemetry.Metric) {
 	for _, reason := range mqttconn.MissNames {
 		m := telemetry.Counter("edge_mqtt_missed_total", "Times that an MQTT subscriber was not sent records, or not told that one had expired.", missed[reason])
 		m.Labels = map[string]string{"reason": reason}
 		metrics = append(metrics, m)
 	}
 	for _, reason := range mqtt.RefusalNames {
-		m := telemetry.Counter("edge_mqtt_refusals_total", "MQTT messages and subscriptions refused, and connections refused or closed.", refusals[reason])
+		m := telemetry.Counter("edge_mqtt_refusals_total", "MQTT messages and subscriptions refused, and connections refused or closed.", refused[reason])
 		m.Labels = map[string]string{"reason": reason}
 		metrics = append(metrics, m)
 	}
@@ -109,7 +121,7 @@ func mqttMetrics(refusals, missed map[string]uint64) (metrics []telemetry.Metric
 }
 
 func metrics(s Status) []telemetry.Metric {
-	return append(append(groupMetrics(s.Groups), mqttMetrics(s.MQTTRefusals, s.MQTTMissed)...), []telemetry.Metric{
+	return append(slices.Concat(groupMetrics(s.Groups), refusalMetrics(s.Refusals), mqttMetrics(s.MQTTRefusals, s.MQTTMissed)), []telemetry.Metric{
 		telemetry.Flag("edge_ready", "Whether the edge hears from a primary.", s.Ready),
 		telemetry.Gauge("edge_view", "The view of the primary that the edge follows.", s.View),
 		telemetry.Gauge("edge_links", "Replicas that the edge hears from.", s.Links),

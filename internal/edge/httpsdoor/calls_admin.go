@@ -1,10 +1,12 @@
 package httpsdoor
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 
 	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -33,5 +35,14 @@ func (c *call) throttled() error {
 		g.Hub.Unlock()
 	}
 	c.respond(http.StatusOK, list)
+	return nil
+}
+
+func (c *call) latestRefusals() error {
+	name := c.query.Get("name")
+	if err := cmp.Or(c.requireAdmin(), pki.CheckName(name)); err != nil {
+		return err
+	}
+	c.respond(http.StatusOK, c.hub.Refusals.Of(name))
 	return nil
 }

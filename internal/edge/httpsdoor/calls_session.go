@@ -127,21 +127,13 @@ func (c *call) describe(a *wire.Answer) {
 	c.answer(result, &r)
 }
 
-var refusals = map[uint64]string{
-	wire.RefusedForbidden:   "the credential has no right to this topic",
-	wire.RefusedTopicLimit:  "the topic is new, and the cluster or this credential is at its limit of topics",
-	wire.RefusedLate:        "the write's deadline had passed",
-	wire.RefusedTimeUnknown: "the time is unknown: the cluster has lost count of it since the write's deadline was set",
-	wire.RefusedTooSlow:     "commits are slow, and too little time was left to store the write by its deadline",
-}
-
 func describeReply(a *wire.Answer, r *response) wire.Result {
 	reply := &a.Replies[0]
 	switch reply.Result {
 	case wire.Applied, wire.Replayed, wire.AlreadyApplied:
 		r.Commit, r.Offset = &reply.Commit, &reply.Offset
 	case wire.Refused:
-		r.Commit, r.Error, r.Late = &reply.Commit, refusals[reply.Offset], reply.Offset == wire.RefusedLate
+		r.Commit, r.Error, r.Late = &reply.Commit, wire.WhyRefused(reply.Offset), reply.Offset == wire.RefusedLate
 		r.TimeUnknown = reply.Offset == wire.RefusedTimeUnknown
 	case wire.Gap:
 		r.Expected = a.Next

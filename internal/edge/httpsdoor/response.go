@@ -1,6 +1,7 @@
 package httpsdoor
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/edge/refusals"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -88,6 +90,9 @@ func (c *call) answer(result wire.Result, r *response) {
 func (c *call) fail(err error) {
 	reason := edge.Reason(err)
 	r := failure(wire.Invalid, reason.Text)
+	if reason.Code != wire.CodeBusy && c.refusal == nil { // the core has noted a refused connection
+		c.hub.Refusals.Note(c.identity.Name, refusals.Refusal{Door: refusals.HTTPS, Topic: cmp.Or(c.query.Get("topic"), c.query.Get("prefix")), Reason: reason.Text})
+	}
 	if other, ok := errors.AsType[*otherClusterError](err); ok {
 		r.Cursor = other.resume.String()
 	}

@@ -60,6 +60,7 @@ var allRoutes = []route{
 	{http.MethodGet, "/v1/gateways/tag", []string{"name", "tag"}, (*call).storedTag},
 	{http.MethodGet, "/v1/admin/status", nil, (*call).status},
 	{http.MethodGet, "/v1/admin/throttled", nil, (*call).throttled},
+	{http.MethodGet, "/v1/admin/refusals", []string{"name"}, (*call).latestRefusals},
 	{http.MethodPost, admin.PathCertificate, nil, (*call).takeCertificate},
 	{http.MethodGet, renewal.PostdatedPath, nil, (*call).postdated},
 	{http.MethodPost, renewal.UsesPath, nil, (*call).uses},

@@ -7,6 +7,7 @@ package hub
 import (
 	"crypto/tls"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"corvale.example/harrowgate/internal/base/sparselog"
 	"corvale.example/harrowgate/internal/base/steady"
 	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/edge/refusals"
 	"corvale.example/harrowgate/internal/edge/upload"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -40,6 +42,8 @@ type Hub struct {
 	Sparse *sparselog.Log
 	// Uploads holds the requests that are still arriving. It needs no lock, and an edge's hubs share one.
 	Uploads *upload.Room
+	// Refusals is shared likewise. A door notes there what it refuses by itself, without the lock.
+	Refusals *refusals.Book
 	// Workers counts the goroutines that work for one connection or read.
 	Workers sync.WaitGroup
 
@@ -56,6 +60,7 @@ type Hub struct {
 // New returns the hub of a new core.
 func New(config edge.Config, log *slog.Logger) *Hub {
 	h := &Hub{Core: edge.New(config), Log: log, Sparse: sparselog.New(log), Uploads: new(upload.Room), real: realTime{clock: steady.New(steady.Unslewed())}}
+	h.Refusals = refusals.New(h.Sparse.Warn)
 	for range wire.MaxReplicas {
 		h.due = append(h.due, make(chan struct{}, 1))
 	}
@@ -84,6 +89,14 @@ func (h *Hub) release(signals []chan struct{}, sends []func()) ([]chan struct{},
 		sends = append(sends, o.HandOver())
 	}
 	h.outlets = h.outlets[:0]
+	if refused := h.Core.TakeRefused(); refused != nil {
+		// They are noted first, so that a client that has its answer can be inspected.
+		sends = slices.Insert(sends, 0, func() {
+			for _, r := range refused {
+				h.Refusals.Note(r.Credential, r.Refusal)
+			}
+		})
+	}
 	h.mu.Unlock()
 	return signals, sends
 }

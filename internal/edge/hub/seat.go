@@ -15,7 +15,7 @@ func (h *Hub) NewChild(config edge.Config, log *slog.Logger) *Hub {
 	child := New(config, log)
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	child.Uploads, child.real = h.Uploads, h.real // so that both count the cluster's clock from the same zero
+	child.Uploads, child.Refusals, child.real = h.Uploads, h.Refusals, h.real // so that both count the cluster's clock from the same zero
 	return child
 }
 

@@ -18,6 +18,7 @@ import (
 	"corvale.example/harrowgate/internal/edge/groups"
 	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/edge/kafkagroups"
+	"corvale.example/harrowgate/internal/edge/refusals"
 	"corvale.example/harrowgate/internal/proto/kafka"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -33,7 +34,7 @@ const (
 	gatewayBytes = 64 << 10
 )
 
-var terms = &edge.Terms{GatewayConns: 4, OtherConns: 2048, RefusesExcess: true}
+var terms = &edge.Terms{Door: refusals.Kafka, GatewayConns: 4, OtherConns: 2048, RefusesExcess: true}
 
 var errCutOff = errors.New("this edge hears from no primary in cluster format 5 or later")
 
@@ -103,6 +104,11 @@ func (d *Door) serve(ctx context.Context, secure *tls.Conn, socket *accept.Socke
 
 func (c *conn) warn(message string, args ...any) {
 	c.door.groups.Now().Set[0].Hub.Sparse.Warn(message, append([]any{"credential", c.identity.Name}, args...)...)
+}
+
+// refused notes a refusal for the operator.
+func (c *conn) refused(topic, reason string) {
+	c.door.groups.Now().Set[0].Hub.Refusals.Note(c.identity.Name, refusals.Refusal{Door: refusals.Kafka, Topic: topic, Reason: reason})
 }
 
 // enter must succeed before a group is used, so that a revocation there ends the connection.
@@ -195,7 +201,7 @@ func (c *conn) answer(ctx context.Context, r kafka.Request, send func(kmsg.Respo
 		if m.Acks == 0 { // it takes no response
 			return errReadOnly
 		}
-		return send(refuseProduce(m))
+		return send(c.refuseProduce(m))
 	case *kmsg.ApiVersionsRequest:
 		return send(c.apiVersions(m))
 	}
@@ -204,9 +210,10 @@ func (c *conn) answer(ctx context.Context, r kafka.Request, send func(kmsg.Respo
 
 var errReadOnly = errors.New("this is Harrowgate, which Kafka clients can only read; gateways write by its own protocol, HTTPS or MQTT")
 
-func refuseProduce(m *kmsg.ProduceRequest) *kmsg.ProduceResponse {
+func (c *conn) refuseProduce(m *kmsg.ProduceRequest) *kmsg.ProduceResponse {
 	r := new(kmsg.ProduceResponse)
 	for _, t := range m.Topics {
+		c.refused(t.Topic, errReadOnly.Error())
 		topic := kmsg.ProduceResponseTopic{Topic: t.Topic}
 		for _, p := range t.Partitions {
 			refusal := kmsg.NewProduceResponseTopicPartition()

@@ -23,8 +23,18 @@ type source struct {
 	group int
 }
 
-// topic returns one that the client may read.
+// topic returns one that the client has asked for, and may read.
 func (c *conn) topic(name string) (wire.KafkaTopic, kafka.Code) {
+	t, code := c.findTopic(name)
+	if code == kafka.TopicAuthorizationFailed {
+		c.refused(name, "the credential has no right to read this Kafka topic")
+	} else if code != 0 {
+		c.refused(name, "the cluster has no Kafka topic of this name")
+	}
+	return t, code
+}
+
+func (c *conn) findTopic(name string) (wire.KafkaTopic, kafka.Code) {
 	t, known := c.door.latest.Load().topic(name)
 	if !known {
 		c.refresh() // it may just have been added
@@ -42,7 +52,7 @@ func (c *conn) topic(name string) (wire.KafkaTopic, kafka.Code) {
 // topics lists those that the client may read.
 func (c *conn) topics() []wire.KafkaTopic {
 	return slices.DeleteFunc(slices.Clone(c.door.latest.Load().topics), func(t wire.KafkaTopic) bool {
-		_, code := c.topic(t.Name)
+		_, code := c.findTopic(t.Name)
 		return code != 0
 	})
 }

@@ -72,7 +72,7 @@ func (c *conn) claim(ctx context.Context, group string, op wire.KafkaOp, offsets
 	return 0
 }
 
-var refusals = map[wire.Result]string{
+var claimRefusals = map[wire.Result]string{
 	wire.Forbidden: "that position is another credential's",
 	wire.Conflict:  "that position has another prefix or number of shares than the topic; delete it with: harrowgate consumers delete",
 	wire.Refused:   "the credential or the cluster has as many positions as it may",
@@ -80,8 +80,9 @@ var refusals = map[wire.Result]string{
 
 // answered tells the coordinator the result of a claim. If that is a refusal, it refuses the claim's offsets and reports false.
 func (c *conn) answered(cl *claim, result wire.Result) bool {
-	if reason, final := refusals[result]; final {
+	if reason, final := claimRefusals[result]; final {
 		c.warn("refused a Kafka consumer group", "position", cl.request.Name, "reason", reason)
+		c.refused(cl.topic.Name, "the consumer group "+cl.key.Group+": "+reason)
 	}
 	c.door.mu.Lock()
 	defer c.door.mu.Unlock()

@@ -51,3 +51,14 @@ const (
 	RefusedTimeUnknown = 4 // the cluster cannot tell whether its deadline has passed: see ClockJump and MaxDeadline
 	RefusedTooSlow     = 5 // commits are slow, and it had too little time left to be stored by its deadline
 )
+
+var refusalTexts = map[uint64]string{
+	RefusedForbidden:   "the credential has no right to this topic",
+	RefusedTopicLimit:  "the topic is new, and the cluster or this credential is at its limit of topics",
+	RefusedLate:        "the write's deadline had passed",
+	RefusedTimeUnknown: "the time is unknown: the cluster has lost count of it since the write's deadline was set",
+	RefusedTooSlow:     "commits are slow, and too little time was left to store the write by its deadline",
+}
+
+// WhyRefused puts the reason of a refused write into words. It is empty for an unknown one.
+func WhyRefused(reason uint64) string { return refusalTexts[reason] }

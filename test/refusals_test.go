@@ -1,0 +1,76 @@
+package test
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/proto/kafka"
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+func TestInspectShowsWhatEachDoorHasRefused(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, Groups: 2})
+	c.addKafkaTopic(1)
+	issue := func(name, role string) (*pki.Credential, string) {
+		return c.issueByCommand(name + " --role " + role + " --topics own/")
+	}
+	for name, try := range map[string]struct {
+		door, topic, reason string
+		refuse              func(name string)
+	}{
+		"writer": {"tls", "wrong/1", "no right to this topic", func(name string) {
+			_, file := issue(name, "gateway")
+			c.pipe("publish", "wrong/1", "--credential", file).send("reading\n").end().exits(1)
+		}},
+		"sleeper": {"datagram", `on "sleeper"`, "no right to this topic", func(name string) {
+			credential, _ := issue(name, "gateway")
+			s := c.sealer(credential)
+			s.session = s.submit(0, s.registration(1)).Session
+			s.submit(0, s.writes(1, "reading"))
+		}},
+		"reader": {"tls", "wrong/3", "no right to read", func(name string) {
+			_, file := issue(name, "consumer")
+			c.commandFails(listOf("consume", "wrong/3", "--credential", file), "forbidden")
+		}},
+		"web": {"https", "wrong/4", "no right to read", func(name string) {
+			credential, _ := issue(name, "consumer")
+			c.expectBody(credential, http.MethodPost, "positions/p?cursor=0&prefix=wrong/4", "", "forbidden")
+		}},
+		"typist": {"https", "", "unknown parameter", func(name string) {
+			credential, _ := issue(name, "consumer")
+			c.expectBody(credential, http.MethodGet, "records?prefx=own/", "", "invalid")
+		}},
+		"thief": {"https", "", "is revoked", func(name string) {
+			credential, _ := issue(name, "gateway")
+			c.command(argv("credential revoke " + name))
+			c.eventually("the edge refuses it", func() error { return mentions(c.expectBody(credential, http.MethodGet, "time", ""), listOf("revoked")) })
+		}},
+		"stream": {"kafka", "meters", "no right to read", func(name string) {
+			p := c.kafkaPeer(name, "own/")
+			p.expect("the code of a fetch", p.read(0, 2).code, kafka.TopicAuthorizationFailed)
+		}},
+	} {
+		try.refuse(name)
+		words := listOf("edge 0 refused it", "by "+try.door, try.topic, try.reason)
+		c.eventually(name+"'s refusal is shown", func() error { return mentions(c.command(argv("credential inspect "+name)), words) })
+		_, metrics := c.scrape(c.Config.Edges[0].Metrics, "/metrics")
+		if counter := fmt.Sprintf("harrowgate_edge_refusals_total{door=%q} ", try.door); mentions(metrics, listOf(counter)) != nil || mentions(metrics, listOf(counter+"0\n")) == nil {
+			t.Errorf("%s is missing or 0", counter)
+		}
+		c.must(mentions(fileText(c.Edges[0].Log), listOf("refused a client of the "+try.door+" door")))
+	}
+
+	credential, file := issue("sound", "gateway")
+	c.pipe("publish", "own/1", "--credential", file).send("reading\n").end().exits(0)
+	c.command(argv("credential inspect sound"), "show nothing against")
+	c.expectBody(credential, http.MethodGet, "admin/refusals?name=writer", "", "only an admin")
+	c.must(c.Edges[0].Kill())
+	c.command(argv("credential inspect writer"), "These edges did not say what they have refused: 0")
+}
+
+func TestReplaceSaysThatItNeedsTheAuthority(t *testing.T) {
+	c := startCalm(t, oneSmallGroup)
+	c.anotherOperator("night").commandFails(argv("replace 2"), "needs the cluster's authority")
+}
