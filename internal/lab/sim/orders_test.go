@@ -40,6 +40,24 @@ func TestACancellationOutlastsItsPrimary(t *testing.T) {
 	})
 }
 
+func TestACancellationThatNamesAnotherSenderStopsNothingThroughAFailover(t *testing.T) {
+	t.Parallel()
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		c := w.readyControlRoom()
+		cancelAnothers := func(id string) {
+			c.ask(&wire.FleetRequest{Op: wire.FleetCancel, ID: []byte(id), SentBy: []byte("another")})
+			c.settle()
+		}
+		o := c.send(0)
+		cancelAnothers(o.id) // its parts may be on their way
+		w.until("two valves have the command", func() bool { return o.recipients[0].had && o.recipients[1].had })
+		cast[0].crash(true)
+		cancelAnothers(o.id)
+		c.list(o) // the oracle refuses the fate "cancelled"
+		c.settle()
+	})
+}
+
 func TestACommandExpiresWhileAFrozenEdgeHoldsItsPermit(t *testing.T) {
 	t.Parallel()
 	script(t, calmPlan(), func(w *World, _ []*machine) {

@@ -42,6 +42,12 @@ func (c *controlRoom) learn(e vsr.Entry, end int, cmd *wire.Command, frame wire.
 	if cmd.Kind != wire.KindFleet || m.Decode(cmd.Body) != nil || a.Decode(frame.Body()) != nil || c.order(m.ID) == nil {
 		return
 	}
+	if len(m.SentBy) > 0 && string(m.SentBy) != string(cmd.Name) {
+		if a.Result != wire.NotFound {
+			c.w.failf("op %d is about a command of %s, who has sent none, and is answered %v", e.Op, m.SentBy, a.Result)
+		}
+		return
+	}
 	o, stored := c.order(m.ID), 0
 	for _, r := range o.recipients {
 		stored += int(wire.Flag(r.commit != 0, 1))

@@ -11,6 +11,7 @@ var orderBugs = []bug{
 	{"orders: an edge asks for no permit", edgeExpiry, "case c.applyForPermits(r, a):", "case false:"},
 	{"orders: an edge ignores a refusal", edgeExpiry, "permits[0] != wire.PermitGranted {", "permits[0] == 0 {"},
 	{"orders: a permit's delay is not counted", edgePermits, "sentAt: p.askedAt,", "sentAt: now,"},
+	{"orders: a named sender is ignored", "internal/replica/fates/ids.go", "return c.sender == string(call.SentBy)", "return true"},
 	{"orders: a part is stored again", fatesTable, "c.stored() == c.total || c.has(p.First):", "c.stored() == c.total:"},
 	{"orders: a cancelled command takes parts", fatesTable, "	case c.cancelled != 0:\n		return wire.Closed", "	case c.cancelled != 0 && c.total == 0:\n		return wire.Closed"},
 	{"orders: an unconfirmed command is called cancelled", fatesTable, "case s == handed || c.salvaged:", "case c.salvaged:"},
