@@ -47,6 +47,13 @@ So fences get one more rule:
 It costs little. While two replicas are fenced and away, every commit needs the third disk, so its vote alone would not resume the writes. The group waits needlessly only if the fenced replicas return in the very cold start in which another disk is unreadable.
 With one of five fenced, one unsaved vote should be safe, since two good disks remain. That is by reasoning only.
 
+### With `start --without`
+
+A replica that an operator leaves out saves nothing either, so the same two mistakes come back. Spin found both. There the start must go ahead, since it is the remedy when a fenced site returns and a third replica has died.
+
+7. **An operator's start uses no excuse.** An excused replica that stays away must be named too, and counts as a bad disk (`EXCUSE_BESIDE_A_PERMIT`).
+8. **If a fence may stand, a replica that it leaves out is a bad disk until it has followed that start** (`FORGIVE_THE_ABSENT`). Today it is one only during the start. The command must say so.
+
 ## Figures
 
 `rejoin.pml` and `fences.pml`, with three replicas unless a row says otherwise. With `UNREADABLE=1` any number of disks have passing errors. With `UNREADABLE=2` they stand beside empty and old disks.
@@ -56,15 +63,20 @@ With one of five fenced, one unsaved vote should be safe, since two good disks r
 | no fences | 2 | 3, 2, 2 | 4.7 million | holds |
 | no fences, with `start --without` | 2 | 3, 1, 2 | 2.0 million | holds |
 | no fences, five replicas | 2 | 3, 1, 1 | 2.7 million | holds |
+| no fences | 2 | 3, 2, 3 | 31.0 million | holds |
+| no fences | 1 | 3, 2, 3 | 14.2 million | holds |
+| no fences, with [slow replays](bugs/slow-disk-kept-the-cluster-down.md) | 2 | 3, 2, 2 | 6.0 million | holds |
+| C excused, with `start --without` | 2 | 4, 2, 1 | 21.0 million | holds |
 | a fence may be made | 2 | 4, 1, 2 | 4.2 million | holds |
 | C excused, and A unreadable | 1 | 4, 2, 2 | 5.5 million | holds |
 | the same | 2 | 4, 2, 2 | 12.7 million | holds |
 
-`scripts/check-model` runs the second and the fifth, and requires each of these mistakes to fail:
+`scripts/check-model` runs the second, with slow replays, and the last but one. It requires each of these mistakes to fail. Those of rules 7 and 8 take too long for it, and failed after 6.1 and 7.0 million states.
 
 | mistake | states until it fails, about |
 |---|---|
 | An unreadable or slow disk is not counted among the bad ones | 0.1 million |
+| A withheld log counts as a whole disk | 0.1 million |
 | Excuse before the fence is committed | 0.8 million |
 | Count a fenced replica's acknowledgement | 0.03 million |
 | Leave out rule 5 | 0.2 million |

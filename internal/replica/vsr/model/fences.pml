@@ -12,12 +12,15 @@
 #define READMIT_THE_SAME_RUN    43
 #define RECALL_UNSAVED          44
 #define EXCUSE_UNSAVED          45
+#define EXCUSE_BESIDE_A_PERMIT  46
+#define FORGIVE_THE_ABSENT      47
 
 #define LAST (N - 1)
 
 byte excused;                    /* bit e: entry e excuses the last replica */
 byte recalled[N];                /* on disk: the last view whose cold start named the last replica, and had this one's vote */
 byte hiddenRecall[N];
+byte missed[N];                  /* the view of a start that an operator made without it while a fence may have stood */
 byte invitedExcuse[CANDIDACIES]; /* the view of the candidate's last entry, if it goes without the last replica on that entry's excuse */
 bool invitedFenced[CANDIDACIES]; /* by the candidate's log, a fence may still stand */
 
@@ -37,6 +40,8 @@ inline endExcuse(r) { excused = (r == LAST && !fencedIn(made) -> excused & ~bitO
 inline recall(r) {
 	recalled[r] = (r != LAST && invitedCold[c] && invitedRun[c * N + LAST] != 0 && MISTAKE != FORGET_THE_RECALL -> view[r] : recalled[r])
 }
+
+inline stayOld(r) { aged = aged | (view[r] < missed[r]) << r }
 
 inline fence() {
 	append(i); admit(LAST, 0); acked[i * N + LAST] = 0;
@@ -59,12 +64,26 @@ inline chooseExcuse() {
 	fi
 }
 
-/* A fence may stand if the candidate's log has it in force at its last committed entry, or at any later one. */
+/* A fence may stand if the candidate's log has it in force at its last committed entry, or at any later one.
+   A start with an operator's permit then uses no excuse, and any other replica that it leaves out has an old disk until it follows that start. */
 inline noteInvitation() {
-	invitedRun[c * N + LAST] = (invitedExcuse[c] != 0 -> 0 : invitedRun[c * N + LAST]);
 	e = false;
 	for (k : 1 .. made) { e = (!holds(head[i], k) -> e : fencedIn(k) || e && !(committed & bitOf(k))) };
-	invitedFenced[c] = UNREADABLE && e && invitedCold[c]
+	invitedFenced[c] = UNREADABLE && e && invitedCold[c];
+	for (k : 0 .. LAST - 1) {
+		if
+		:: invitedRun[c * N + k] == 0 ->
+			invitedExcuse[c] = (MISTAKE == EXCUSE_BESIDE_A_PERMIT -> invitedExcuse[c] : 0);
+			t = t | (e && MISTAKE != FORGIVE_THE_ABSENT && MISTAKE != EXCUSE_BESIDE_A_PERMIT) << k
+		:: else
+		fi
+	};
+	members(t | emptied | aged | provisional);
+	if
+	:: t != 0 && count >= QUORUM -> for (k : 0 .. N - 1) { invitedRun[c * N + k] = boot[k] } /* that would be too many bad disks */
+	:: else -> aged = aged | t; for (k : 0 .. LAST - 1) { missed[k] = ((t >> k & 1) -> invitedView[c] : missed[k]) }
+	fi;
+	invitedRun[c * N + LAST] = (invitedExcuse[c] != 0 -> 0 : invitedRun[c * N + LAST])
 }
 
 /* Entry 2 stands for a committed fence and its excuse. The last replica runs on, and knows of neither. */

@@ -51,6 +51,9 @@
 #define UNREADABLE 0  /* 1: any number of replicas may start with disks that are unreadable or too slow for a while, and no disk
                          has another fault. 2: beside empty and old disks, such a disk is bad for that run. See vsr/unreadable.go */
 #endif
+#ifndef SLOW
+#define SLOW 0        /* whether a replica that replays its log slowly may withhold it from a cold start: see vsr/slowdisk.go */
+#endif
 #ifndef FENCE
 #define FENCE 0       /* 1: a primary may fence the last replica, and then excuse it. 2: it begins with that done.
                          3: replica 0 has then restarted on an unreadable disk. See fences.pml */
@@ -76,6 +79,7 @@
 #define GIVE_UP_AT_ONCE         31
 #define UNREADABLE_BUT_WHOLE    32
 #define UNREADABLE_IS_NOT_BAD   33
+#define WITHHOLD_BUT_WHOLE      34
 #define ANY_RUN_IS_A_MEMBER     20
 #define ANY_FOLDER_IS_WHOLE     21
 #define BEGIN_AGAIN             22
@@ -113,6 +117,8 @@ byte emptied, aged;
 /* One with a damaged entry is bad until its replica has checked its log and mended that, though it may have rejoined long before. */
 byte unchecked;               /* bit r */
 byte damaged[N];              /* the entry, or 0 */
+/* One whose log was withheld from a cold start is bad until its replica has rejoined or restarted. */
+byte withheld;
 byte restarts;
 
 /* A replica with provisional damage changes nothing on its disk, which still holds these. So does one that has yet to open its disk. */
@@ -180,7 +186,8 @@ inline stepDown(r) {
 inline join(r) {
 	withDeadlines(joinedBy[r] = (member[r] && !leading[r] -> joinedBy[r] : since[head[r] * N + r]));
 	member[r] = true; whole[r] = true;
-	emptied = emptied & ~bitOf(r); aged = aged & ~bitOf(r);
+	emptied = emptied & ~bitOf(r); aged = aged & ~bitOf(r); withheld = withheld & ~bitOf(r);
+	withFences(stayOld(r));
 	unchecked = (MISTAKE == WHOLE_BEFORE_THE_CHECK -> unchecked & ~bitOf(r) : unchecked)
 }
 
@@ -416,7 +423,15 @@ inline answer() {
 	   (invitedRun[c * N + i] == boot[i] || MISTAKE == INVITE_ANY_RUN) &&
 	   (invitedCold[c] || member[i] || MISTAKE == VOTE_BEFORE_REJOINING) &&
 	   heedsExcuse(i) && (!(provisional & bitOf(i)) || mayVoteUnsaved(c)) ->
-		d_step { withDeadlines(disown(i)); stepDown(i); vote(i); invitedRun[c * N + i] = boot[i] }
+		d_step { withDeadlines(disown(i)); stepDown(i); vote(i); invitedRun[c * N + i] = boot[i] };
+#if SLOW
+		members(emptied | aged | provisional | withheld | bitOf(i));
+		if
+		:: !member[i] && voteHead[c * N + i] != NONE && (count < QUORUM || aged == 0) ->
+			withheld = withheld | bitOf(i); voteHead[c * N + i] = 0; voteWhole[c * N + i] = whole[i] && MISTAKE == WITHHOLD_BUT_WHOLE
+		:: skip
+		fi
+#endif
 	:: else
 	fi
 }
@@ -424,7 +439,7 @@ inline answer() {
 /* Replica i starts again: on its own disk, an empty one, or an old copy. A minority of
    disks may be bad in any way. More may be, if all of those are empty. */
 inline restart() {
-	restarts++;
+	restarts++; withheld = withheld & ~bitOf(i);
 	withDeadlines(vouched[i] = 0; joinedBy[i] = 0);
 	stepDown(i);
 	if
@@ -440,7 +455,7 @@ inline restart() {
 	:: hide()
 	fi;
 #else
-	members(emptied | aged | unchecked | (MISTAKE == UNREADABLE_IS_NOT_BAD -> 0 : provisional) | bitOf(i));
+	members(emptied | aged | unchecked | withheld | (MISTAKE == UNREADABLE_IS_NOT_BAD -> 0 : provisional) | bitOf(i));
 	if
 	:: skip
 #if UNREADABLE
