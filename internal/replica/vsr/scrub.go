@@ -9,9 +9,41 @@ type scrubber struct {
 	end    Op    // of this pass over the log, which would otherwise follow new entries for ever
 	of     Op    // the checkpoint that it is reading
 	offset int64 // in that
-	due    time.Duration
-	busy   bool
+	pace   scrubPace
 	rounds uint64
+}
+
+// A write to the log may wait behind a read of the scrub. So reads shrink until they take about scrubRead,
+// and the disk then rests for scrubRest times as long as the last one took.
+const (
+	scrubRead   = 50 * time.Millisecond
+	scrubRest   = 9
+	longestRest = 30 * time.Second
+	leastScrub  = 32 << 10 // bytes, with which it begins
+)
+
+// A scrubPace says when the next read is due, and how large it is.
+type scrubPace struct {
+	due, began time.Duration
+	busy       bool
+	bytes      int
+}
+
+// begin starts a read, and returns its size.
+func (p *scrubPace) begin(most int) int {
+	p.busy, p.bytes = true, min(max(p.bytes, leastScrub), most)
+	return p.bytes
+}
+
+// finish ends a read that gave so many bytes. Only a large one shows that a larger one would be quick too.
+func (p *scrubPace) finish(now time.Duration, bytes int) {
+	took := now - p.began
+	p.busy, p.due = false, max(p.due, now+min(scrubRest*took, longestRest))
+	if took > scrubRead {
+		p.bytes /= 2
+	} else if took < scrubRead/2 && bytes >= p.bytes/2 {
+		p.bytes *= 2
+	}
 }
 
 // One read in so many is of a checkpoint, and of the meta record or the end of the log.
@@ -19,10 +51,10 @@ const checkpointTurn, metaTurn = 8, 16
 
 func (r *Replica) scrub() {
 	s := &r.scrubber
-	if s.busy || r.now < s.due {
+	if s.pace.busy || r.now < s.pace.due {
 		return
 	}
-	s.due = r.now + r.cfg.Scrub
+	s.pace.began, s.pace.due = r.now, r.now+r.cfg.Scrub
 	s.rounds++
 	switch {
 	case s.rounds%checkpointTurn == 0 && r.saver.current > 0:
@@ -37,13 +69,13 @@ func (r *Replica) scrub() {
 }
 
 func (r *Replica) scrubMeta() {
-	r.scrubber.busy = true
+	r.scrubber.pace.begin(r.cfg.ChunkBytes)
 	var mended bool
 	r.run(LaneRead, "check the meta record", func() (err error) {
 		mended, err = r.disk.MendMeta()
 		return err
 	}, func() {
-		r.scrubber.busy = false
+		r.scrubber.pace.finish(r.now, 0)
 		if mended {
 			r.counts.DamageRepairs++
 		}
@@ -51,12 +83,15 @@ func (r *Replica) scrubMeta() {
 }
 
 func (r *Replica) scrubEnd() {
-	r.scrubber.busy = true
+	size := r.scrubber.pace.begin(r.cfg.ChunkBytes)
 	var sound bool
 	r.run(LaneRead, "check the end of the log", func() (err error) {
-		sound, err = r.disk.CheckEnd(r.cfg.ChunkBytes)
+		sound, err = r.disk.CheckEnd(size)
 		return err
-	}, func() { r.scrubber.busy, r.writer.resave = false, r.writer.resave || !sound }, nil)
+	}, func() {
+		r.scrubber.pace.finish(r.now, 0)
+		r.writer.resave = r.writer.resave || !sound
+	}, nil)
 }
 
 // scrubLog leaves what it finds to mendHistory, since a bad entry becomes a hole.
@@ -70,11 +105,18 @@ func (r *Replica) scrubLog() {
 	if from > last {
 		return
 	}
-	s.busy = true
+	size := s.pace.begin(r.cfg.ChunkBytes)
 	var entries []Entry
-	done := func() { s.busy, s.op = false, from+Op(max(1, len(entries))) }
+	done := func() {
+		s.op = from + Op(max(1, len(entries)))
+		bytes := 0
+		for i := range entries {
+			bytes += entries[i].Size()
+		}
+		s.pace.finish(r.now, bytes)
+	}
 	r.run(LaneRead, "check the log", func() (err error) {
-		entries, err = r.disk.Reread(from, r.cfg.ChunkBytes)
+		entries, err = r.disk.Reread(from, size)
 		return err
 	}, done, done)
 }
@@ -89,18 +131,21 @@ func (r *Replica) scrubCheckpoint() {
 	default:
 		s.of, s.offset = current, 0
 	}
-	op, offset := s.of, s.offset
-	s.busy, s.offset = true, 0
+	op, offset, size := s.of, s.offset, s.pace.begin(r.cfg.ChunkBytes)
+	s.offset = 0
 	var chunk Chunk
 	r.run(LaneRead, "check the checkpoint", func() (err error) {
-		chunk, err = r.disk.CheckpointChunk(op, offset, r.cfg.ChunkBytes)
+		chunk, err = r.disk.CheckpointChunk(op, offset, size)
 		return err
 	}, func() {
-		s.busy = false
+		s.pace.finish(r.now, len(chunk.Data))
 		if end := offset + int64(len(chunk.Data)); end < chunk.Size {
 			s.offset = end
 		} else if op == r.saver.damaged {
 			r.saver.damaged = 0 // the read error has passed
 		}
-	}, func() { s.busy, r.saver.damaged = false, max(r.saver.damaged, op) })
+	}, func() {
+		s.pace.finish(r.now, 0)
+		r.saver.damaged = max(r.saver.damaged, op)
+	})
 }
