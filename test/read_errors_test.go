@@ -30,3 +30,23 @@ func TestAClusterComesBackOnceItsStorageCanBeReadAgain(t *testing.T) {
 	c.must(c.EachReplica(func(r *local.Replica) error { return r.FailLogReads(false) }))
 	c.expectRecords("", payloads...)
 }
+
+// The replica mends what it cannot read, so nothing else would show that its disk is failing.
+func TestStatusWarnsOfReadErrorsThatHaveBeenMended(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1, Faults: true})
+	c.gateway("meter").register(1).write(1, "first", wire.Applied)
+	sick := c.Replicas[1]
+	if out, _ := c.tryCommand("status"); strings.Contains(out, "reads") {
+		t.Fatalf("it warns before any error:\n%s", out)
+	}
+	c.must(sick.FailLogReads(true))
+	c.eventually("the scrub has met an error", func() error {
+		if s := c.status(sick); s.Counters.Repairs == 0 {
+			return errors.New("nothing has been mended")
+		}
+		return nil
+	})
+	c.must(sick.FailLogReads(false))
+	c.command(argv("status --wait --timeout 60s"))
+	c.command(argv("status"), "the disk of replica-1 has failed", "reads")
+}

@@ -31,7 +31,8 @@ func newStartCommand() *cobra.Command {
 		Long: `Start a cluster that waits for absent replicas, or doubts its disks.
 
 After a power cut a cluster waits for every replica, since a disk may have been
-put back to an older copy. --without tells the running ones not to wait.
+put back to an older copy. --without tells the running ones not to wait for
+replicas that are down, or are still opening their disks.
 
 No acknowledged write is lost if the replicas that are absent, have an empty or
 damaged disk, or run on an older copy of their disk are at most 2 of 5 (1 of 3).
@@ -182,7 +183,7 @@ func startWarnings(s clusterStatus) (warnings []string) {
 	var absent []int
 	cold := false
 	for _, r := range s.Replicas {
-		if r.Absent() {
+		if r.Absent() || r.Opening {
 			absent = append(absent, r.Index)
 		}
 		cold = cold || r.Status.Status == admin.ColdStart
@@ -196,7 +197,7 @@ func startWarnings(s clusterStatus) (warnings []string) {
 		for _, i := range absent[1:] {
 			list += "," + shortName(s.group, i)
 		}
-		warnings = append(warnings, fmt.Sprintf("if %s will not be back soon, see \"harrowgate start --without %s --help\"", admin.ListReplicas(absent), list))
+		warnings = append(warnings, fmt.Sprintf("if %s will not be ready soon, see \"harrowgate start --without %s --help\"", admin.ListReplicas(absent), list))
 	}
 	return warnings
 }

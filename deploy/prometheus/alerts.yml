@@ -81,6 +81,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} still lacks records that it should hold."
           runbook: Dead disk or machine
+      - alert: HarrowgateDiskReadErrors
+        expr: increase(harrowgate_read_errors_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} gives read errors. Its peers mend what they hide, but replace it if they go on."
+          runbook: Dead disk or machine
       - alert: HarrowgateNodeDown
         expr: up{job=~"harrowgate-.+"} == 0 or harrowgate_healthy == 0
         for: 2m

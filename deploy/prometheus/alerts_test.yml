@@ -21,6 +21,15 @@ tests:
       - {series: 'harrowgate_peer_in_step{instance="r0", replica="1"}', values: 1x30}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 4m, exp_samples: []}
+  - name: one disk gives read errors, and another gave some before it was first scraped
+    interval: 10s
+    input_series: [*up0, *up1, *up2, *normal0, *normal1, *normal2, *primary, *edge, *ready,
+      {series: 'harrowgate_read_errors_total{instance="r0"}', values: 0x6 3x23},
+      {series: 'harrowgate_read_errors_total{instance="r1"}', values: 5x30}]
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: [{labels: '{alertname="HarrowgateDiskReadErrors", instance="r0"}', value: 1}]
   - name: every edge is down
     interval: 10s
     input_series: [*up0, *up1, *up2, *normal0, *normal1, *normal2, *primary, {series: 'up{job="harrowgate-edge", instance="e0"}', values: 0x30}]

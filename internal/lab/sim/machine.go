@@ -23,8 +23,8 @@ type machine struct {
 	w     *World
 	index int
 	fs    *vfs.Mem
-	reads *readWatch // fs, as this run uses it
-	disk  *store.Store
+	reads *readWatch   // fs, as this run uses it
+	disk  *store.Store // nil in a stand-in
 
 	residence
 	cast      *cast      // nil until the group is first resized
@@ -35,6 +35,8 @@ type machine struct {
 	stalledTil time.Duration // the log lane does nothing before then
 	syncTime   time.Duration // added to each of the log lane's syncs
 	slowTil    time.Duration // nor do the read and bulk lanes before then
+	crawl      *crawl        // set while its reads all but never end
+	readRate   int           // bytes a second, if its reads hold up its writes
 	savedView  vsr.View
 	links      []*link
 
@@ -88,6 +90,10 @@ func (m *machine) start() {
 		m.following.start()
 		return
 	}
+	if m.crawl != nil && !m.crawl.opens {
+		m.startStandIn()
+		return
+	}
 	m.begin()
 	disk, found, err := m.openDisk()
 	if err != nil {
@@ -133,6 +139,8 @@ func (m *machine) runNode(disk *store.Store, found vsr.Recovered) {
 		},
 	}
 	config.Index, config.Replicas, config.Lineup, config.Group = m.index, m.size(), m.lineupNumber(), m.group()
+	slow := m.crawl != nil
+	config.SlowDisk = func() bool { return slow }
 	config.Growth, config.TableMemory = p.Growth, p.memoryOf(m.index)
 	if m.miscounts {
 		config.Replicas = otherSize(p.Replicas)
@@ -223,6 +231,7 @@ func (m *machine) stopped(err error) {
 // crash kills the process. With the power goes what was not synced, and the
 // peers hear only silence.
 func (m *machine) crash(power bool) {
+	m.crawl.interrupt()
 	if m.following.interrupt(); m.dead {
 		return
 	}
@@ -325,6 +334,12 @@ func (m *machine) step(peer *machine, message vsr.Message, connected bool, speak
 
 // Run implements vsr.Host.
 func (m *machine) Run(lane vsr.Lane, work, done func()) {
+	if m.holdsBack(lane, work, done) {
+		return
+	}
+	if lane == vsr.LaneRead && m.readRate > 0 {
+		work, done = m.readSlowly(work, done)
+	}
 	w, l := m.w, &m.lanes[lane]
 	delay := w.upTo(w.plan.Disk)
 	if lane == vsr.LaneBulk || w.plan.Faults != nil && w.chance(0.01) {

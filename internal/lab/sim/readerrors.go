@@ -13,7 +13,11 @@ func (w *World) failReadsOften() {
 		if w.healed {
 			return
 		}
-		if !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.bad || m.miscounts }) {
+		switch {
+		case slices.ContainsFunc(w.machines, func(m *machine) bool { return m.bad || m.miscounts }):
+		case w.chance(0.25):
+			w.crawlAfterPowerCut()
+		default:
 			w.failReadsAtRandom()
 		}
 		w.failReadsOften()
@@ -33,6 +37,20 @@ func (w *World) failReadsAtRandom() {
 			w.self.after(w.upTo(300*ms), func() { w.bounce(m, func(*machine) {}) })
 		}
 	}
+}
+
+// failNewcomersReadsOften restarts replicas of a planned lineup under passing read errors.
+func (w *World) failNewcomersReadsOften() {
+	w.self.every(300*ms, func() {
+		if w.healed || w.resizing() == "" {
+			return
+		}
+		if m := pick(w.rand, w.casts[len(w.casts)-1].machines...); !m.failing && w.condemn(m) {
+			w.count("read errors on a new replica", 1)
+			w.self.after(300*ms+w.while(), m.failReads(w.drawRefusal()))
+			w.bounce(m, func(*machine) {})
+		}
+	})
 }
 
 // A refusal covers a stretch of each file whose name begins with one of some letters.

@@ -12,6 +12,7 @@ type readWatch struct {
 	vfs.FS
 	refused bool // a read of the store's data has failed
 	blind   bool // at one such time, no block of that data could be read
+	bytes   int  // that it has read
 }
 
 func isStoreData(name string) bool {
@@ -33,6 +34,7 @@ type watchedFile struct {
 
 func (f watchedFile) ReadAt(b []byte, offset int64) (int, error) {
 	n, err := f.File.ReadAt(b, offset)
+	f.watch.bytes += n
 	if r := f.watch; vfs.IsUnreadable(err) && !r.blind {
 		names, _ := r.List()
 		slices.Reverse(names) // the meta records, which are short, come first

@@ -29,6 +29,9 @@ func (m *machine) checkMessage(message vsr.Message) {
 		if !m.mayVoteUnsaved(message) {
 			m.requireSaved(message.View, "voted")
 		}
+		if head := m.node.Status().Head; message.Head.Op < head && (message.Whole || !m.bad) {
+			w.failf("P9: replica %d voted with op %d of a sound log that ends at op %d", m.index, message.Head.Op, head)
+		}
 		m.noteVote(message)
 		if !views[message.View].cold && !m.node.Status().Member {
 			w.failf("P9: replica %d voted in view %d before it had rejoined", m.index, message.View)
@@ -58,9 +61,10 @@ func (m *machine) checkMessage(message vsr.Message) {
 }
 
 // mayVoteUnsaved reports whether a vote needs no sync. It must be for another replica's cold start, call its disk damaged, and
-// come from a disk that the run has had read errors from, and has left as it was.
+// come from a stand-in, or from a disk that the run has had read errors from and has left as it was.
 func (m *machine) mayVoteUnsaved(vote *vsr.Vote) bool {
-	return m.w.oracle.views[vote.View].cold && !vote.Whole && int(vote.View)%m.size() != m.index && m.bad && m.reads.refused && m.disk.Provisional()
+	return m.w.oracle.views[vote.View].cold && !vote.Whole && int(vote.View)%m.size() != m.index && m.bad &&
+		(m.standsIn() || m.reads.refused && m.disk.Provisional())
 }
 
 func (m *machine) requireSaved(v vsr.View, deed string) {

@@ -150,7 +150,9 @@ func (w *World) play(seed uint64, with features) Result {
 		if seed%11 == 4 && !moved && !w.resizes {
 			w.self.after(w.upTo(w.plan.Length), w.moveDisks)
 		}
-		if with.readErrors && !moved && !w.resizes {
+		if with.readErrors && w.resizes {
+			w.failNewcomersReadsOften()
+		} else if with.readErrors && !moved {
 			w.failReadsOften()
 		}
 		if seed%13 == 6 {

@@ -14,6 +14,10 @@ func (s Status) DiskWarnings(name string) (warnings []string) {
 		warnings = append(warnings, fmt.Sprintf("the file system of %s is too small for its disk_budget of %v, so writes stop at %s; free some space, or enlarge it",
 			name, config.Size(log.Budget), config.Size(log.Capacity).Rounded()))
 	}
+	if n := s.Counters.ReadErrors; n > 0 {
+		warnings = append(warnings, fmt.Sprintf("the disk of %s has failed %d reads since that replica started; "+
+			"its peers supply what it cannot read, but replace the disk if the number grows", name, n))
+	}
 	for _, failure := range s.SaveErrors {
 		warnings = append(warnings, fmt.Sprintf("%s cannot save a file that a restore would need: %q", name, failure))
 	}

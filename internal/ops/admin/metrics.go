@@ -89,6 +89,7 @@ func (s Status) metrics() []telemetry.Metric {
 		counter("entries_total", "Log entries proposed as the primary.", s.Counters.Entries),
 		counter("batches_shed_total", "Edges' batches told to retry later for want of queue or disk.", s.Counters.BatchesShed),
 		counter("peer_messages_dropped_total", "Messages that found a peer's queue full.", s.Counters.MessagesDropped),
+		counter("read_errors_total", "Reads that the disk has failed.", s.Counters.ReadErrors),
 		counter("repairs_total", "Stretches of log fetched from peers to fill holes.", s.Counters.Repairs),
 		counter("transfers_total", "Checkpoints fetched from peers.", s.Counters.Transfers),
 	}, append(marginMetrics(s), s.Clock.metrics()...)...)

@@ -55,7 +55,7 @@ func (o Overview) CheckStartWithout(absent []int, seen uint64, by string) error 
 	}
 	lacking, newest := slices.Clone(absent), uint64(0)
 	for _, r := range o.Replicas {
-		if !r.Absent() && r.KnownToLack() {
+		if !r.Absent() && r.KnownToLack() && !slices.Contains(absent, r.Index) {
 			lacking = append(lacking, r.Index)
 		}
 		newest = max(newest, r.LastNumber)
@@ -72,11 +72,11 @@ func (o Overview) CheckStartWithout(absent []int, seen uint64, by string) error 
 	return nil
 }
 
-// checkPresent requires that the absent replicas do not answer, and that all others are ready to start.
+// checkPresent requires that the absent replicas do not answer or have yet to open their disks, and that all others are ready to start.
 func (o Overview) checkPresent(absent []int) error {
 	for _, r := range o.Replicas {
 		switch named := slices.Contains(absent, r.Index); {
-		case named && !r.Absent():
+		case named && !r.Absent() && !r.Opening:
 			return fmt.Errorf("replica %d is running (its status is %s), so the cluster need not start without it", r.Index, r.Status.Status)
 		case named:
 		case r.Error != "" && len(absent) == 0:
@@ -86,7 +86,7 @@ func (o Overview) checkPresent(absent []int) error {
 		case r.Arriving:
 			return fmt.Errorf("only the new machine of replica %d answers, which has yet to take over; start the old one, or name it too", r.Index)
 		case r.Opening:
-			return fmt.Errorf("replica %d is still %s; try again when it has finished", r.Index, r.Waiting)
+			return fmt.Errorf("replica %d is still %s; try again when it has finished, or name it with --without", r.Index, r.Waiting)
 		}
 	}
 	return nil

@@ -232,6 +232,7 @@ type Counters struct {
 	Entries         uint64 `json:"entries"`           // proposed as the primary
 	BatchesShed     uint64 `json:"batches_shed"`      // answered without the log, for want of queue or disk
 	MessagesDropped uint64 `json:"messages_dropped"`  // found a peer's queue full
+	ReadErrors      uint64 `json:"read_errors"`       // reads that its disk has failed
 	Repairs         uint64 `json:"repairs"`           // stretches of log fetched to fill holes
 	Transfers       uint64 `json:"transfers"`         // checkpoints fetched from peers
 	KeptCopied      uint64 `json:"kept_copied_bytes"` // of kept records that it put in the log as the primary

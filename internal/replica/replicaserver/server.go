@@ -70,6 +70,8 @@ type server struct {
 	refused   atomic.Pointer[time.Time] // when a peer last took this process for a copy
 	successor *config.Lineup            // if the replica has retired
 	opening   opening                   // the node may be used only once it is over
+	store     *store.Store              // nil until then, and in a stand-in
+	diskTimer diskTimer
 
 	mu     sync.Mutex // the node's lock
 	node   *replica.Node
@@ -157,6 +159,8 @@ func runOnce(ctx context.Context, cfg config.Replica, options Options) error {
 	if successor != nil {
 		return abandon(s.signpost(ctx, successor))
 	}
+	s.opening.standDown = s.standInIfSlow(ctx)
+	defer s.opening.standDown()
 	disk, found, err := s.openStore(ctx)
 	if err != nil {
 		return abandon(err)
@@ -271,12 +275,14 @@ func (s *server) begin(asked, life context.Context, disk *store.Store, found vsr
 }
 
 func (s *server) makeNode(life context.Context, disk *store.Store, found vsr.Recovered) {
-	s.source = moving.Source{Index: s.config.Index, Replica: host{s}, Disk: disk, Clock: moving.SystemClock{}}
+	s.store, s.source = disk, moving.Source{Index: s.config.Index, Replica: host{s}, Disk: disk, Clock: moving.SystemClock{}}
 	node, memory := nodeConfig(s.config), newMemoryGauge(s.config.TableMemory)
 	s.running.Go(func() { memory.watch(life) })
 	node.OnCopy, node.TableMemory = s.openPast(), memory.bytes.Load
 	s.openNames()
-	s.node = replica.New(node, s, disk, found)
+	node.SlowDisk = s.diskTimer.isSlow
+	s.node = replica.New(node, s, disk, found) // which reads the end of the log
+	s.opening.standDown()
 	s.revocations.node, s.carrier = s.node, newCarrier(s)
 	s.node.Recall(s.revocations.list.All())
 	s.loadLockedKeys()
@@ -294,9 +300,7 @@ func (s *server) startWork(ctx context.Context, timings *prometheus.HistogramVec
 	s.running.Go(func() { s.saveBlocklist(ctx) })
 }
 
-// start starts the node's other goroutines. They end with ctx, which also closes l.
-func (s *server) start(ctx context.Context, l listeners) {
-	context.AfterFunc(ctx, l.close)
+func (s *server) dialPeers(ctx context.Context) {
 	for peer := range s.peers {
 		for _, r := range s.peers[peer].routes {
 			if peer != s.config.Index {
@@ -304,6 +308,12 @@ func (s *server) start(ctx context.Context, l listeners) {
 			}
 		}
 	}
+}
+
+// start starts the node's other goroutines. They end with ctx, which also closes l.
+func (s *server) start(ctx context.Context, l listeners) {
+	context.AfterFunc(ctx, l.close)
+	s.dialPeers(ctx)
 	s.running.Go(func() { s.narrate(ctx) })
 	s.running.Go(func() { s.narrateRecovery(ctx) })
 	s.running.Go(func() { s.saveLockedKeys(ctx) })

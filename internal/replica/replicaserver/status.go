@@ -54,7 +54,7 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 			Refusals: table.Counts.Deferred, Evictions: table.Counts.Evicted, ViewChanges: node.Work.Views,
 			Yields: table.Counts.Yielded, Slotless: table.Counts.Passed,
 			Entries: node.Work.Entries, BatchesShed: node.Work.Shed, MessagesDropped: b.dropped.Load(),
-			Repairs: node.Repairs, Transfers: node.Transfers, KeptCopied: node.Work.KeptCopied,
+			ReadErrors: b.store.ReadErrors(), Repairs: node.Repairs, Transfers: node.Transfers, KeptCopied: node.Work.KeptCopied,
 			LateEntries: node.Resends, Detours: node.Detours, GaveWay: node.Health.GaveWay,
 			Outlines: node.Outlines, WrongCopies: node.WrongCopies,
 			YieldedMS: uint64(node.Health.Yielded.Milliseconds()),

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"corvale.example/harrowgate/internal/base/vfs"
 )
@@ -14,6 +15,8 @@ const keptRefusals = 4
 
 // refusals remembers which of the store's files the device has refused to read, and the latest such blocks of each.
 type refusals struct {
+	total atomic.Uint64 // failed reads, of any file and size
+
 	mu     sync.Mutex
 	blocks map[string][]int64 // a file stays listed for as long as it has its name
 	turn   int                // which block of each file is tried next
@@ -75,6 +78,9 @@ func (r *refusals) forget(name string) {
 	delete(r.blocks, name)
 }
 
+// ReadErrors returns how many reads the device has failed since Open.
+func (s *Store) ReadErrors() uint64 { return s.refusals.total.Load() }
+
 // A notingFS keeps refusals up to date.
 type notingFS struct {
 	vfs.FS
@@ -108,7 +114,11 @@ type notingFile struct {
 // ReadAt notes only the reads of one block, since readAround follows up any longer one that fails.
 func (f notingFile) ReadAt(b []byte, offset int64) (int, error) {
 	n, err := f.File.ReadAt(b, offset)
-	if n == 0 && len(b) <= pageSize && vfs.IsUnreadable(err) {
+	if !vfs.IsUnreadable(err) {
+		return n, err
+	}
+	f.refusals.total.Add(1)
+	if n == 0 && len(b) <= pageSize {
 		f.refusals.note(f.name, roundDown(offset, pageSize))
 	}
 	return n, err

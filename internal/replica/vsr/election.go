@@ -209,7 +209,7 @@ func (r *Replica) campaign() {
 	candidate := r.cfg.primaryOf(r.meta.View)
 	vote := &Vote{
 		View: r.meta.View, Boot: r.boot, Candidate: e.invite.Boots[candidate],
-		Whole: r.countsAsWhole() && r.viewSaved(), Head: r.offeredHead(), Roster: r.logRoster(),
+		Whole: r.countsAsWhole(), Head: r.offeredHead(), Roster: r.logRoster(),
 	}
 	if e.invite.Inquires {
 		vote.Vouched = r.testimony()

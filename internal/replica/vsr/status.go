@@ -126,8 +126,11 @@ func (r *Replica) Status() Status {
 // stallReason says what a replica without a primary is waiting for.
 func (r *Replica) stallReason() (reason string, absent []int) {
 	members := 0
+	var slow []int
 	for i := range r.cfg.Replicas {
 		switch self := i == r.cfg.Index; {
+		case r.live(i) && r.peers[i].StandIn && !r.absent(i):
+			slow = append(slow, i)
 		case self && r.member() || r.live(i) && r.peers[i].Member:
 			members++
 		case !self && !r.live(i) && !r.absent(i):
@@ -139,16 +142,27 @@ func (r *Replica) stallReason() (reason string, absent []int) {
 		return "choosing a primary", nil
 	case damaged >= r.cfg.quorum() && r.cfg.Lineup > 0 && r.log.head().Op > 0 && r.meta.View == r.cfg.Lineup.FirstView():
 		return fmt.Sprintf("%d of %d new replicas have yet to copy the whole log from the replicas that they take over from", damaged, r.cfg.Replicas), absent
+	case damaged >= r.cfg.quorum() && damaged-len(slow) < r.cfg.quorum():
+		return "waiting for the very slow disks of replicas " + listed(slow) + ", since the others may lack acknowledged writes", absent
 	case damaged >= r.cfg.quorum():
 		return fmt.Sprintf("%d of %d disks are empty or damaged, so acknowledged writes may be lost; "+
 			"the cluster will not start by itself", damaged, r.cfg.Replicas), absent
 	case len(absent) > 0:
-		names := make([]string, len(absent))
-		for i, index := range absent {
-			names[i] = strconv.Itoa(index)
+		advice := "start or replace replicas " + listed(absent)
+		if needed := damaged + len(absent) - r.cfg.quorum() + 1; needed > 0 {
+			advice = fmt.Sprintf("start replicas %s. At least %d of them must come back with its own disk; if too many disks are lost for that, "+
+				"replacing them does not help, and only \"harrowgate salvage\" does", listed(absent), needed)
 		}
 		return fmt.Sprintf("only %d replicas in reach kept running or rejoined; a view needs %d of those, "+
-			"or all %d replicas: start or replace replicas %s", members, r.cfg.quorum(), r.cfg.Replicas, strings.Join(names, ", ")), absent
+			"or all %d replicas: %s", members, r.cfg.quorum(), r.cfg.Replicas, advice), absent
 	}
 	return "all replicas are choosing the newest log", nil
+}
+
+func listed(replicas []int) string {
+	names := make([]string, len(replicas))
+	for i, index := range replicas {
+		names[i] = strconv.Itoa(index)
+	}
+	return strings.Join(names, ", ")
 }

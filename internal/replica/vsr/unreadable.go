@@ -13,9 +13,9 @@ type retrier struct {
 	busy bool
 }
 
-// keepsUnreadable reports whether the disk must stay as it is, since a change would make its provisional damage final.
+// keepsUnreadable reports whether the disk must stay as it is, since a change would make its provisional damage final. A stand-in cannot reach it at all.
 func (r *Replica) keepsUnreadable() bool {
-	return r.disk.Provisional() && r.count(r.canBeReliedOn) < r.cfg.quorum()
+	return r.cfg.StandIn || r.disk.Provisional() && r.count(r.canBeReliedOn) < r.cfg.quorum()
 }
 
 // votesUnsaved reports whether the replica answers its invitation though the view is not on its disk. Waiting could be for ever,
@@ -25,9 +25,9 @@ func (r *Replica) votesUnsaved() bool {
 }
 
 // offeredHead returns the entry that a candidate's log must reach to have this replica's vote.
-// A replica that cannot save a view cannot lead, so it insists only on what it knows to be committed.
+// One that withholds its log insists only on what it knows to be committed, and counts as damaged.
 func (r *Replica) offeredHead() Stamp {
-	if r.keepsUnreadable() {
+	if r.withholdsLog() {
 		return r.log.header(r.commit).Stamp()
 	}
 	return r.log.head().Stamp()
