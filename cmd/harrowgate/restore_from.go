@@ -45,7 +45,7 @@ Start the new cluster, and then run "harrowgate restore finish".`,
 	}
 	flags := addSuccessorFlags(cmd)
 	untilText := cmd.Flags().String("until", "", "leave out what was logged after this `time` (2027-01-06T14:30:00Z), date in UTC, or so long ago (90m)")
-	afterFall := cmd.Flags().Bool("after-clocks-fell", false, "--until is a time that came again after the replicas' clocks were set back to before the backup began")
+	afterFall := cmd.Flags().Bool("after-clocks-fell", false, "if the replicas' clocks were set back, so that the time of --until came again, take the last")
 	replace := cmd.Flags().Bool("replace-parent", false, "state that the new cluster replaces the old, which then stops if it comes back")
 	olderAuthority, revoked := addOlderAuthorityFlag(cmd), addRevocationsFlags(cmd)
 	cmd.AddCommand(newRestoreFinishCommand())
@@ -101,6 +101,9 @@ type restoredCluster struct {
 func writeRestored(w io.Writer, successor config.Cluster, groups []salvage.Restored, replaces bool) {
 	for _, g := range groups {
 		fmt.Fprintf(w, "Group %d is as it was at %s, after commit %d. Later writes are not in it.\n", g.Group, g.Time.Format(catalog.TimeLayout), g.Through)
+		if g.Again {
+			fmt.Fprintln(w, "Its clocks were then set back, and later reached that time again. To restore that one, add --after-clocks-fell.")
+		}
 		writeDamage(w, g.Report, successor.DiskBudget)
 		writeEarlier(w, g.Report)
 	}

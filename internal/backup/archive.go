@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -294,18 +295,18 @@ func (a *Archive) piece(ctx context.Context, p catalog.Piece, from, through vsr.
 	return entries[from-p.First:], nil
 }
 
-// Seek returns an op of a chain before which no record is of a time or later.
-func (a *Archive) Seek(ctx context.Context, chain *catalog.Chain, since time.Time) (vsr.Op, error) {
-	next := chain.First
+// Seek returns an op of a chain before which no record of one rise is of a time or later.
+func (a *Archive) Seek(ctx context.Context, chain *catalog.Chain, rise catalog.Window, since time.Time) (vsr.Op, error) {
+	next := max(chain.First, rise.First)
 	for _, b := range chain.Bases {
-		if !b.From.IsZero() && b.From.Before(since) {
-			next = b.Op + 1
+		if !b.From.IsZero() && b.From.Before(since) && (rise.Last == 0 || max(b.Ready, b.DatedBy) <= rise.Last) {
+			next = max(next, b.Op+1)
 		}
 	}
 	prefix, after := catalog.PiecesFrom(chain.Number, next)
 	for name, err := range a.Store.List(ctx, prefix, after) {
 		p, ok := catalog.ParsePiece(name)
-		if err != nil || ok && (!p.Latest.Before(since) || p.Last > chain.Head) {
+		if err != nil || ok && (!p.Latest.Before(since) || p.Last > cmp.Or(rise.Last, chain.Head)) {
 			return next, err
 		} else if ok && p.Latest.UnixMilli() > 0 {
 			next = p.Last + 1

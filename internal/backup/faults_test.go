@@ -37,6 +37,7 @@ type world struct {
 	t         *testing.T
 	format    wire.Format
 	rng       *rand.Rand
+	backupLag time.Duration // how far the backup's own clock is behind now
 	now       time.Time
 	groups    []*group
 	histories map[[16]byte]*history
@@ -243,7 +244,7 @@ func (w *world) round() (ok bool) {
 	if !w.unscrubbed {
 		ok = w.writer.Scrub(ctx) == nil && ok
 	}
-	return errors.Join(w.writer.ReadReport(ctx), w.writer.FindMissing(ctx), w.writer.Tidy(ctx, w.now)) == nil && ok
+	return errors.Join(w.writer.ReadReport(ctx), w.writer.FindMissing(ctx), w.writer.Tidy(ctx, w.now.Add(-w.backupLag))) == nil && ok
 }
 
 // finish ends the faults, and requires a whole backup with no garbage, whose gaps the primaries know of.
@@ -568,22 +569,23 @@ func TestABackupRestoresTheTimesAfterItsDateHasFallen(t *testing.T) {
 	if _, err := w.writer.Catalog().Plans(fallen); err == nil {
 		t.Error("a time that has come twice is taken for the second")
 	}
-	for until, reached := range map[time.Time]bool{fallen: true, fallen.Add(-time.Hour): false} {
-		plans, err := w.writer.Catalog().PlansAfterFall(until)
-		if err != nil || len(plans) != len(w.groups) {
-			t.Fatal(plans, err)
+	if _, err := w.writer.Catalog().PlansAfterFall(fallen.Add(-time.Hour)); err == nil {
+		t.Error("it takes a time to which the date never fell")
+	}
+	plans, err := w.writer.Catalog().PlansAfterFall(fallen)
+	if err != nil || len(plans) != len(w.groups) {
+		t.Fatal(plans, err)
+	}
+	for group, plan := range plans {
+		var want vsr.Header
+		for _, e := range w.groups[group].log {
+			if int64(e.Clock) <= fallen.UnixMilli() {
+				want = e.Header
+			}
 		}
-		for group, plan := range plans {
-			var want vsr.Header
-			for _, e := range w.groups[group].log {
-				if int64(e.Clock) <= until.UnixMilli() {
-					want = e.Header
-				}
-			}
-			r := w.newRebuild()
-			if err := errors.Join(r.Advance(t.Context(), w.archive(), plan, plan.Chain.Head), r.Close()); (err == nil) != reached || reached && r.Head() != want {
-				t.Errorf("for %v group %d has entry %d, want %d: %v", until, group, r.Head().Op, want.Op, err)
-			}
+		r := w.newRebuild()
+		if err := errors.Join(r.Advance(t.Context(), w.archive(), plan, plan.Chain.Head), r.Close()); err != nil || r.Head() != want {
+			t.Errorf("group %d has entry %d, want %d: %v", group, r.Head().Op, want.Op, err)
 		}
 	}
 }

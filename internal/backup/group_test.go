@@ -11,6 +11,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/dates"
 	"corvale.example/harrowgate/internal/replica/moving"
 	"corvale.example/harrowgate/internal/replica/store"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -45,6 +46,8 @@ type group struct {
 	down         bool
 	firstRelease bool // its entries have no times
 	report       admin.Backup
+	leads        dates.Leads
+	unmarked     bool // it logs no entry for a backup
 	secret       string
 
 	revoked, revokedCopied int // how many revocations it has, and had when the backup last said that it had caught up
@@ -90,10 +93,10 @@ func (g *group) salvage(op vsr.Op) {
 }
 
 func (g *group) Pulse(_ context.Context, q admin.PulseQuery) (admin.Pulse, [16]byte, error) {
-	if g.report = *q.Report; q.Mark {
+	if g.report = *q.Report; q.Mark && !g.unmarked {
 		g.write(0)
 	}
-	p := admin.Pulse{Date: g.w.now.Add(-time.Millisecond), Op: uint64(g.head()), Commit: g.log[g.head()].Last, Lineup: g.lineup, Given: g.lineup, Map: g.w.splits, Secret: g.secret, Format: g.w.format}
+	p := admin.Pulse{Date: g.w.now.Add(-time.Millisecond), Op: uint64(g.head()), Commit: g.log[g.head()].Last, Lineup: g.lineup, Given: g.lineup, Map: g.w.splits, Secret: g.secret, Format: g.w.format, Leads: g.leads}
 	for i := range g.revoked {
 		key := wire.Key{byte(i)}
 		p.Revoked = wire.AppendU64(append(p.Revoked, key[:]...), uint64(1))

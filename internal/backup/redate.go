@@ -10,12 +10,39 @@ import (
 
 // Plans is Catalog.Plans, but first corrects what the catalog says of that time: see catalog.Rereading.
 func (a *Archive) Plans(ctx context.Context, all *catalog.Catalog, until time.Time) ([]catalog.Plan, error) {
-	for i := 0; i < len(all.Chains) && !until.IsZero(); i++ {
+	if until.IsZero() {
+		return all.Plans(until)
+	}
+	if err := a.FindFalls(ctx, all); err != nil {
+		return nil, err
+	}
+	for i := range all.Chains {
 		if err := a.redate(ctx, all, &all.Chains[i], until, until); err != nil {
 			return nil, err
 		}
 	}
 	return all.Plans(until)
+}
+
+// FindFalls rereads the whole of each chain in which the date may have fallen unnoted. It passes over damage.
+func (a *Archive) FindFalls(ctx context.Context, all *catalog.Catalog) error {
+	for i := range all.Chains {
+		chain := &all.Chains[i]
+		if !chain.LacksFalls() {
+			continue
+		}
+		reading := all.Reread(chain)
+		for entries, err := range a.Entries(ctx, chain, chain.First) {
+			if err != nil && !IsDamage(err) {
+				return err
+			}
+			for i := range entries {
+				reading.Add(catalog.StepOf(&entries[i]))
+			}
+		}
+		reading.Finish()
+	}
+	return nil
 }
 
 // redate rereads a chain from its last entry before one time through its first after another.
@@ -24,7 +51,8 @@ func (a *Archive) redate(ctx context.Context, all *catalog.Catalog, chain *catal
 	if chain.Empty() || !chain.Through.After(since) {
 		return nil
 	}
-	from, err := a.Seek(ctx, chain, since)
+	first, _, _ := chain.RisesWith(catalog.Span{From: since, Through: until})
+	from, err := a.Seek(ctx, chain, first, since)
 	if err == nil {
 		from, err = a.lastBatchBefore(ctx, chain, from)
 	}

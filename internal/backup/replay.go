@@ -107,6 +107,9 @@ func (b Batch) completed(state *broker.Broker, commit wire.Commit) Batch {
 // It fails before it gives any if the catalog lacks a part of that time. A zero time stands for the backup's beginning or end.
 func (a *Archive) Replay(ctx context.Context, prefix string, since, until time.Time, take func(Batch) error) error {
 	all, err := a.Catalog(ctx)
+	if err == nil && (!since.IsZero() || !until.IsZero()) {
+		err = a.FindFalls(ctx, all)
+	}
 	if err != nil {
 		return err
 	}
@@ -161,7 +164,7 @@ func (a *Archive) findStretches(ctx context.Context, all *catalog.Catalog, group
 		if (i > 0 || !since.IsZero()) && len(last.Undone.Within(catalog.Spans{wanted})) > 0 {
 			continue
 		}
-		if s, found, err := a.findStart(ctx, all, chains[0], since); err != nil || found {
+		if s, found, err := a.findStart(ctx, all, chains[0], since, until); err != nil || found {
 			return s.goingOnIn(chains[1:]), err
 		}
 	}
@@ -170,14 +173,20 @@ func (a *Archive) findStretches(ctx context.Context, all *catalog.Catalog, group
 }
 
 // findStart returns the rest of a chain from a time on, and reports whether the chain begins early enough for that.
-func (a *Archive) findStart(ctx context.Context, all *catalog.Catalog, chain *catalog.Chain, since time.Time) (s stretch, found bool, err error) {
+func (a *Archive) findStart(ctx context.Context, all *catalog.Catalog, chain *catalog.Chain, since, until time.Time) (s stretch, found bool, err error) {
 	s = stretch{chain: chain, through: chain.Head}
 	if split := all.Map.SplitOf(chain.Group); split != nil {
 		s.inherited = split.At
 	}
 	// The backup's beginning is that of each chain. But if it began before a split, it must have all that the child then wrote.
 	hasSplit := s.inherited != 0 && !all.Groups[chain.Group].Predates && all.HasTimeBefore(chain.Group)
-	if s.from, err = a.Seek(ctx, chain, since); err != nil || s.from > chain.First || chain.First == 1 || since.IsZero() && !hasSplit {
+	first, _, whole := chain.RisesWith(catalog.Span{From: since, Through: until})
+	if !whole {
+		return s, false, nil
+	} else if since.IsZero() {
+		first = catalog.Window{}
+	}
+	if s.from, err = a.Seek(ctx, chain, first, since); err != nil || s.from > chain.First || chain.First == 1 || since.IsZero() && !hasSplit {
 		return s, true, err
 	}
 	found, err = a.beginsBefore(ctx, s, since)
@@ -221,6 +230,7 @@ func (a *Archive) replayStretch(ctx context.Context, s stretch, prefix string, s
 	if err != nil {
 		return err
 	}
+	_, lastRise, _ := s.chain.RisesWith(catalog.Span{From: since, Through: until})
 	begun := since.IsZero() // once it has, no record is too old, since the date can fall
 	var undated bool        // records of format 1 have come, and no time since
 	for batch, err := range Records(state, a.Entries(ctx, s.chain, min(s.from, base.Op+1)), prefix) {
@@ -228,11 +238,11 @@ func (a *Archive) replayStretch(ctx context.Context, s stretch, prefix string, s
 		ended := dated && !until.IsZero() && !date.Before(until)
 		if err == nil && undated && dated && (ended || !begun && !date.Before(since)) {
 			return fmt.Errorf("the records from before %s have no times, since release 0.1.0 stored them; give a later --since, or none and a later --until", date.Format(catalog.TimeLayout))
-		} else if err != nil || ended {
+		} else if err != nil || ended && batch.Entry.Op >= lastRise.First {
 			return err
 		}
 		undated = !dated && (undated || len(batch.Records) > 0)
-		begun, batch.Group = begun || dated && !date.Before(since), s.chain.Group
+		begun, batch.Group = !ended && (begun || dated && !date.Before(since)), s.chain.Group
 		if begun && len(batch.Records) > 0 && batch.Entry.Last > s.inherited {
 			err = take(batch)
 		}

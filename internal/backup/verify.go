@@ -57,7 +57,7 @@ func (a *Archive) Verify(ctx context.Context) (Verdict, error) {
 		if err != nil {
 			return v, err
 		}
-		if dates, news := reading.Dates(); news && len(found) == 0 {
+		if dates, news := reading.Finish(); news && len(found) == 0 {
 			v.found.Dates = append(v.found.Dates, dates)
 		}
 		faults = append(faults, found...)

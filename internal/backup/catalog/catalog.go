@@ -93,8 +93,9 @@ type Chain struct {
 	// Quiet is a time by which the group had committed nothing after Head. It dates a log that is too full for a further entry.
 	Quiet time.Time `json:"quiet,omitzero"`
 	// Undone has the times that this log passes over because the group went back in time. Only an earlier chain can restore them.
-	Undone Spans `json:"undone,omitempty"`
-	// Confirmed is the time from which Undone and the bases' times are known to be right: see Rereading. If it is zero, none is.
+	Undone Spans  `json:"undone,omitempty"`
+	Rises  []Rise `json:"rises,omitempty"` // oldest first
+	// Confirmed is the time from which Undone, Rises and the bases' times are known to be right: see Rereading. If it is zero, none is.
 	Confirmed time.Time `json:"confirmed,omitzero"`
 	Damage    []Damage  `json:"damage,omitempty"`
 
@@ -114,9 +115,10 @@ type Base struct {
 	Op vsr.Op `json:"op"`
 	// A restore copies the log from Needs, since the log holds the records. It must go at least through
 	// Ready, or its state might retain older ones. From is the time of that entry, once the chain has it.
-	Needs vsr.Op    `json:"needs"`
-	Ready vsr.Op    `json:"ready"`
-	From  time.Time `json:"from,omitzero"`
+	Needs   vsr.Op    `json:"needs"`
+	Ready   vsr.Op    `json:"ready"`
+	From    time.Time `json:"from,omitzero"`
+	DatedBy vsr.Op    `json:"dated_by,omitempty"` // the entry that gave From, which may be a later one
 
 	ID    uint32 `json:"id"` // tells apart two tries to copy one checkpoint
 	Parts int    `json:"parts"`
@@ -146,11 +148,15 @@ func Parse(text []byte) (*Catalog, error) {
 	for i := range c.Chains {
 		ch := &c.Chains[i]
 		odd := func(b Base) bool { return b.Needs < ch.First || b.Needs > b.Op+1 || b.Parts < 0 || b.Parts > maxParts }
-		if ch.Group < 0 || ch.Group >= len(c.Groups) || ch.Number >= c.NextChain || ch.First == 0 || ch.Head+1 < ch.First || slices.ContainsFunc(ch.Bases, odd) {
+		if ch.Group < 0 || ch.Group >= len(c.Groups) || ch.Number >= c.NextChain || ch.First == 0 || ch.Head+1 < ch.First || slices.ContainsFunc(ch.Bases, odd) || hasEmpty(ch.Rises) {
 			return nil, fmt.Errorf("its chain %d makes no sense", ch.Number)
 		}
 	}
 	return c, nil
+}
+
+func hasEmpty(rises []Rise) bool {
+	return slices.ContainsFunc(rises, func(r Rise) bool { return len(r.Dates) == 0 })
 }
 
 // Bytes returns the catalog as JSON.
@@ -164,7 +170,11 @@ func (c *Catalog) Clone() *Catalog {
 	clone := *c
 	clone.Groups, clone.Chains = slices.Clone(c.Groups), slices.Clone(c.Chains)
 	for i := range clone.Chains {
-		clone.Chains[i].Bases = slices.Clone(c.Chains[i].Bases)
+		ch := &clone.Chains[i]
+		ch.Bases, ch.Rises = slices.Clone(ch.Bases), slices.Clone(ch.Rises)
+		if n := len(ch.Rises); n > 0 {
+			ch.Rises[n-1].Dates = slices.Clone(ch.Rises[n-1].Dates)
+		}
 	}
 	return &clone
 }
@@ -274,7 +284,7 @@ func (c *Catalog) extend(ch *Chain, h *Step) {
 	ch.Head, ch.HeadSum, ch.Commit, ch.SinceBase = h.Op, h.Sum, h.Last, ch.SinceBase+int64(h.Size())
 	dated := c.date(ch, h)
 	if n := len(ch.Bases); dated && ch.BaseWaits() && h.Op >= ch.Bases[n-1].Ready {
-		ch.Bases[n-1].From = ch.Through
+		ch.Bases[n-1].From, ch.Bases[n-1].DatedBy = ch.Through, h.Op
 	}
 }
 
@@ -296,7 +306,7 @@ func (ch *Chain) WantsBase(checkpoint vsr.Op, keep time.Duration) bool {
 	if keep > 0 {
 		spacing = min(spacing, keep/4)
 	}
-	return checkpoint > last.Op && !last.From.IsZero() && (ch.SinceBase >= max(leastLogPerBase, logPerBase*last.Size) || ch.Through.Sub(last.From) >= spacing)
+	return checkpoint > last.Op && !last.From.IsZero() && (ch.SinceBase >= max(leastLogPerBase, logPerBase*last.Size) || ch.Through.Sub(last.From).Abs() >= spacing)
 }
 
 // AddBase adds a checkpoint that has been stored, unless it is of no use. It sets Needs, Ready and From.

@@ -34,6 +34,7 @@ func (c *Catalog) date(ch *Chain, h *Step) bool {
 	if !ch.Through.IsZero() && (h.Seam || slices.ContainsFunc(c.Chains, endsBetween)) {
 		ch.Undone = ch.Undone.With(Span{ch.Through.Add(time.Millisecond), date.Add(-time.Millisecond)})
 	}
+	ch.noteRise(h.Op, date)
 	if ch.Through = date; ch.Confirmed.IsZero() {
 		ch.Confirmed = date
 	}
@@ -41,7 +42,7 @@ func (c *Catalog) date(ch *Chain, h *Step) bool {
 }
 
 // A Rereading works out a chain's times again, from its entries. The catalogs of release 0.5.0 offer too many:
-// they have no Undone, and take the entries of format 1 to be of 1970. A catalog of 0.6.0 does not say whether 0.5.0 began it.
+// they have no Undone, and take the entries of format 1 to be of 1970. A catalog of 0.6.0 does not say whether 0.5.0 began it, and has no Rises.
 type Rereading struct {
 	catalog *Catalog
 	chain   *Chain
@@ -86,18 +87,24 @@ type Dates struct {
 	Through time.Time `json:"through"` // which is of this time
 	Undone  Spans     `json:"undone,omitempty"`
 	Bases   []Base    `json:"bases"`
+	Rises   []Rise    `json:"rises"`
 }
 
-// Dates returns what a writer needs to confirm the chain's times, after every entry has been added. It is false if they were confirmed before.
-func (r *Rereading) Dates() (Dates, bool) {
+// Finish follows the chain's last entry, if the Rereading began with its first. It gives the chain its Rises, and
+// returns what a writer needs to confirm its times. It is false if they were confirmed before.
+func (r *Rereading) Finish() (Dates, bool) {
 	ch := r.chain
-	return Dates{ch.Number, ch.First, ch.Head, ch.Through, ch.Undone, ch.Bases}, !ch.Confirmed.Equal(always)
+	if ch.Confirmed.Equal(always) {
+		return Dates{}, false
+	}
+	ch.Rises = r.read.Rises
+	return Dates{ch.Number, ch.First, ch.Head, ch.Through, ch.Undone, ch.Bases, ch.Rises}, true
 }
 
 // Confirm corrects a chain's times, and reports whether that is news.
 func (c *Catalog) Confirm(d Dates) bool {
 	ch := c.Chain(d.Chain)
-	if ch == nil || ch.Confirmed.Equal(always) || ch.First < d.First || ch.Confirmed.IsZero() && ch.Head > d.Head || d.Through.Before(ch.Confirmed) {
+	if ch == nil || ch.Confirmed.Equal(always) || ch.First < d.First || ch.Confirmed.IsZero() && ch.Head > d.Head || d.Through.Before(ch.Confirmed) || hasEmpty(d.Rises) {
 		return false
 	}
 	for _, span := range d.Undone {
@@ -108,7 +115,7 @@ func (c *Catalog) Confirm(d Dates) bool {
 			ch.Bases[i].From = b.From
 		}
 	}
-	ch.Confirmed = always
+	ch.Confirmed, ch.Rises = always, joinRises(d.Rises, ch.Rises)
 	return true
 }
 

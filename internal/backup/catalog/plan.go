@@ -9,9 +9,9 @@ import (
 )
 
 // times returns those that can be restored from a base.
-func (ch *Chain) times(b Base) Spans {
+func (ch *Chain) times(o owners, b Base) Spans {
 	until, _ := ch.reach(b)
-	return Spans{}.With(Span{b.From, until}).Without(ch.Undone)
+	return ch.after(o, b, until).Without(ch.Undone)
 }
 
 // Logs returns a group's chains, oldest first, in runs that are each one unbroken log. Damage makes a backup copy a log again.
@@ -30,8 +30,9 @@ func (c *Catalog) Logs(group int) (logs [][]*Chain) {
 // GroupTimes returns the times to which one group can be restored.
 func (c *Catalog) GroupTimes(group int) (spans Spans) {
 	for _, ch := range c.Of(group) {
+		owners := ch.owners()
 		for _, b := range ch.Bases {
-			for _, span := range ch.times(b) {
+			for _, span := range ch.times(owners, b) {
 				spans = spans.With(span)
 			}
 		}
@@ -53,7 +54,7 @@ func (c *Catalog) Times() Spans {
 func (c *Catalog) LastStart() (last time.Time) {
 	for group := range c.Groups {
 		if ch := c.Newest(group); ch != nil && ch.Restorable() {
-			if times := ch.times(ch.Bases[0]); len(times) > 0 && times[len(times)-1].From.After(last) {
+			if times := ch.times(ch.owners(), ch.Bases[0]); len(times) > 0 && times[len(times)-1].From.After(last) {
 				last = times[len(times)-1].From
 			}
 		}
@@ -142,19 +143,27 @@ type Plan struct {
 	Until time.Time // later entries are left out, unless this is zero
 	// Split is set if the chain is that of the group's parent. The entries from this commit number on are then left out.
 	Split wire.Commit
-	// AfterFall says that the log begins with dates after Until, and is wanted until its date has fallen and passes Until again.
-	AfterFall bool
+	// Rise is where the log has Until. Earlier entries belong to the plan whatever their dates, and later ones do not.
+	Rise Window
+	// Again says that a later rise has Until too.
+	Again bool
 }
 
-// PlansAfterFall is Plans for a time that came again after the cluster's date had fallen to before its copy began.
-// The backup lacks the first such time, so only the operator can say that the second is meant.
+// PlansAfterFall is Plans for the last time that the date reached a time, after it had fallen. Only the operator can say that this one is meant.
 func (c *Catalog) PlansAfterFall(until time.Time) (plans []Plan, _ error) {
 	for group := range c.Groups {
+		var plan Plan
 		ch := c.Newest(group)
-		if ch == nil || !ch.Restorable() || ch.End().Before(until) || ch.Undone.Has(until) || c.Map.SplitOf(group) != nil && c.HasTimeBefore(group) && !ch.End().Before(c.Birth(group)) {
+		if ch != nil && ch.lastRiseWith(until) > 0 && !ch.Undone.Has(until) && (c.Map.SplitOf(group) == nil || !c.HasTimeBefore(group) || ch.End().Before(c.Birth(group))) {
+			rise := ch.lastRiseWith(until)
+			plan = ch.plan(until, rise, func(b Base) bool {
+				return !b.From.IsZero() && (ch.riseOf(b) < rise || ch.riseOf(b) == rise && !b.From.After(until))
+			})
+		}
+		if len(plan.Bases) == 0 {
 			return nil, fmt.Errorf("the backup does not show that group %d passed %s after its date fell", group, until.UTC().Format(TimeLayout))
 		}
-		plans = append(plans, Plan{Chain: ch, Bases: ch.Bases[:1], Until: until, AfterFall: true})
+		plans = append(plans, plan)
 	}
 	return plans, nil
 }
@@ -203,7 +212,9 @@ func (c *Catalog) planOrInherit(group int, until time.Time) (Plan, bool) {
 		case len(before) > 0:
 			plan, ok = c.Plan(group, before[len(before)-1].Through)
 		}
-		plan.Until, plan.Split = until, split.At
+		if plan.Until, plan.Split = until, split.At; until.IsZero() {
+			plan.Rise, plan.Again = Window{}, false
+		}
 	}
 	return plan, ok
 }
@@ -215,14 +226,13 @@ func (c *Catalog) Plan(group int, until time.Time) (Plan, bool) {
 	if until.IsZero() {
 		return c.furthest(group)
 	}
-	sound := func(ch *Chain, b Base) bool { return ch.times(b).Has(until) }
+	sound := (*Chain).times
 	// A restore then names the damaged object, or finds that somebody has put it back.
-	listed := func(ch *Chain, b Base) bool {
-		return Spans{}.With(Span{b.From, ch.End()}).Without(ch.Undone).Has(until)
-	}
-	for _, serves := range []func(*Chain, Base) bool{sound, listed} {
+	listed := func(ch *Chain, o owners, b Base) Spans { return ch.after(o, b, ch.End()).Without(ch.Undone) }
+	for _, times := range []func(*Chain, owners, Base) Spans{sound, listed} {
 		for _, ch := range c.Of(group) {
-			if plan := ch.plan(until, serves); len(plan.Bases) > 0 {
+			o := ch.owners()
+			if plan := ch.plan(until, o.of(until), func(b Base) bool { return times(ch, o, b).Has(until) }); len(plan.Bases) > 0 {
 				return plan, true
 			}
 		}
@@ -234,16 +244,19 @@ func (c *Catalog) Plan(group int, until time.Time) (Plan, bool) {
 func (c *Catalog) furthest(group int) (plan Plan, ok bool) {
 	for _, ch := range c.Of(group) {
 		if ch.Restorable() && (!ok || ch.Commit >= plan.Chain.Commit || !ch.Through.Before(plan.Chain.Through)) {
-			plan, ok = ch.plan(time.Time{}, func(_ *Chain, b Base) bool { return !b.From.IsZero() }), true
+			plan, ok = ch.plan(time.Time{}, 0, func(b Base) bool { return !b.From.IsZero() }), true
 		}
 	}
 	return plan, ok
 }
 
-func (ch *Chain) plan(until time.Time, serves func(*Chain, Base) bool) Plan {
+func (ch *Chain) plan(until time.Time, rise int, serves func(Base) bool) Plan {
 	plan := Plan{Chain: ch, Until: until}
+	if !until.IsZero() {
+		plan.Rise, plan.Again = ch.window(rise), ch.lastRiseWith(until) > rise
+	}
 	for _, b := range slices.Backward(ch.Bases) {
-		if serves(ch, b) {
+		if serves(b) {
 			plan.Bases = append(plan.Bases, b)
 		}
 	}

@@ -38,11 +38,14 @@ func (c *Catalog) dropBefore(group int, oldest time.Time) {
 	covered := -1 // the newest chain with such a base
 	for _, ch := range c.Of(group) {
 		for i, b := range slices.Backward(ch.Bases) {
-			if !b.From.IsZero() && !b.From.After(oldest) && !ch.lacksCheckpoint(b) {
+			if !b.From.IsZero() && !b.From.After(oldest) && !ch.lacksCheckpoint(b) && !ch.neededBefore(i, oldest) {
 				if c.Map.SplitOf(group) != nil {
 					c.Groups[group].Predates = true
 				}
 				ch.Bases, ch.First, covered = ch.Bases[i:], b.Needs, ch.Number
+				for len(ch.Rises) > 1 && ch.Rises[0].Last < ch.First && ch.Rises[0].extent().Through.Before(b.From) {
+					ch.Rises = ch.Rises[1:]
+				}
 				break
 			}
 		}
@@ -50,11 +53,21 @@ func (c *Catalog) dropBefore(group int, oldest time.Time) {
 	c.Chains = slices.DeleteFunc(c.Chains, func(ch Chain) bool { return ch.Group == group && ch.Number < covered && ch.End().Before(oldest) })
 }
 
-// thin drops a base whose neighbours are close together for their age. It keeps the first and the last two, and all of a damaged chain.
+// neededBefore reports whether only the bases before one have some time from the oldest on, as they do if slow clocks dated that one.
+func (ch *Chain) neededBefore(base int, oldest time.Time) bool {
+	o := ch.owners()
+	if o == nil {
+		return false
+	}
+	lacked := Spans{{oldest, never}}.Without(ch.after(o, ch.Bases[base], ch.End()))
+	return slices.ContainsFunc(ch.Bases[:base], func(b Base) bool { return len(ch.after(o, b, ch.End()).Within(lacked)) > 0 })
+}
+
+// thin drops a base whose neighbours are close together for their age. It keeps the first of each rise, the last two, and all of a damaged chain.
 func (ch *Chain) thin() {
 	for i := len(ch.Bases) - 3; i > 0 && len(ch.Damage) == 0; i-- {
 		before, after := ch.Bases[i-1].From, ch.Bases[i+1].From
-		if after.Sub(before) <= min(baseSpacing, ch.Through.Sub(after)/2) {
+		if ch.riseOf(ch.Bases[i-1]) == ch.riseOf(ch.Bases[i]) && after.Sub(before) <= min(baseSpacing, ch.Through.Sub(after)/2) {
 			ch.Bases = slices.Delete(ch.Bases, i, i+1)
 		}
 	}

@@ -15,7 +15,9 @@ type Span struct {
 	Through time.Time `json:"through"`
 }
 
-// Spans are in order, and do not overlap.
+func (s Span) length() time.Duration { return s.Through.Sub(s.From) }
+
+// Spans are in order, and do not overlap or touch.
 type Spans []Span
 
 func (s Spans) String() string {
@@ -35,7 +37,7 @@ func (s Spans) With(span Span) (joined Spans) {
 		return s
 	}
 	for _, next := range slices.SortedFunc(slices.Values(append(slices.Clip(s), span)), func(a, b Span) int { return a.From.Compare(b.From) }) {
-		if n := len(joined); n == 0 || next.From.After(joined[n-1].Through) {
+		if n := len(joined); n == 0 || next.From.After(joined[n-1].Through.Add(time.Millisecond)) {
 			joined = append(joined, next)
 		} else if next.Through.After(joined[n-1].Through) {
 			joined[n-1].Through = next.Through

@@ -200,9 +200,6 @@ func (r *Rebuild) Advance(ctx context.Context, from *backup.Archive, plan catalo
 	if r.Through.IsZero() {
 		r.Through = copied
 	}
-	if err == nil && r.awaitsFall(plan) {
-		err = fmt.Errorf("the date in the backup never falls as far as %s", plan.Until.UTC().Format(catalog.TimeLayout))
-	}
 	if err == nil && !plan.Until.IsZero() && r.found.Head.Clock == 0 { // a catalog of release 0.5.0 offers such times
 		err = errors.New(`the log has no times that early, since release 0.1.0 wrote it; "harrowgate backup verify" shows those that can be restored`)
 	}
@@ -320,19 +317,14 @@ func (r *Rebuild) wanted(entries []vsr.Entry, plan catalog.Plan, last vsr.Op) in
 	for i := range entries {
 		e := &entries[i]
 		date, dated := plan.Chain.Leads.Date(&e.Header)
-		late := dated && e.Op > r.base.Ready && !plan.Until.IsZero() && date.After(plan.Until) && !r.awaitsFall(plan)
-		if e.Op > last || plan.Split != 0 && e.Last >= plan.Split || late {
+		late := dated && e.Op > r.base.Ready && !plan.Until.IsZero() && e.Op >= plan.Rise.First && date.After(plan.Until)
+		if e.Op > min(last, cmp.Or(plan.Rise.Last, last)) || plan.Split != 0 && e.Last >= plan.Split || late {
 			return i
 		} else if dated {
 			r.Through = date
 		}
 	}
 	return len(entries)
-}
-
-// awaitsFall reports whether a plan is of a time after the date fell, and the entries so far are from before that.
-func (r *Rebuild) awaitsFall(plan catalog.Plan) bool {
-	return plan.AfterFall && (r.Through.IsZero() || r.Through.After(plan.Until))
 }
 
 // add stores entries, and applies them meanwhile.

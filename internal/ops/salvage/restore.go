@@ -38,6 +38,8 @@ type Restored struct {
 	Group int       `json:"group"`
 	Time  time.Time `json:"time"` // of the last entry that it shares with the old cluster
 	Report
+	// Again says that the date reached the wanted time once more, after it had fallen.
+	Again bool `json:"time_came_again,omitempty"`
 }
 
 // Run restores a time, or with the zero time all that the backup has. Each group's first replica gets its log.
@@ -89,7 +91,9 @@ func (r Restore) survey(ctx context.Context, until time.Time, room int, replace 
 		facts, err = allFacts(ctx, r.From, all)
 	}
 	if err == nil && r.AfterFall {
-		plans, err = all.PlansAfterFall(until)
+		if err = r.From.FindFalls(ctx, all); err == nil {
+			plans, err = all.PlansAfterFall(until)
+		}
 	} else if err == nil {
 		plans, err = r.From.Plans(ctx, all, until)
 	}
@@ -158,7 +162,7 @@ func (s source) restore(ctx context.Context, from *backup.Archive, c config.Clus
 	}
 	report.Unheld, report.Unread, report.Unreadable = found.Unheld, found.Unread, found.Unreadable
 	err = errors.Join(formatJustEnough(c, s.place, report.Head.View), s.writeBlocklists(c, &report), s.writeNames(c, group, &report), report.writeWills(c, group))
-	return Restored{group, rebuild.Through, report}, err
+	return Restored{group, rebuild.Through, report, plan.Again}, err
 }
 
 // StandbyRoom is how often a cluster can be resized or split before its standby must be made again.

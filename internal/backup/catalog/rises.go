@@ -1,0 +1,197 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// The date falls when the replicas' clocks are set back, so a time can come more than once in a log.
+// A time then belongs to the first rise in which it really went by. If every rise leapt over it, it belongs to the shortest leap.
+
+const (
+	// leastLeap is the shortest step of the date that counts as a leap. A following backup has a quiet log dated more often.
+	leastLeap = 10 * time.Second
+	// maxLeaps bounds those that one rise remembers. It keeps the longest.
+	maxLeaps = 8
+)
+
+// A Rise is a stretch of a chain in which the date does not fall. It begins after the one before it.
+type Rise struct {
+	Last  vsr.Op `json:"last"`  // its last entry that has a date
+	Dates Spans  `json:"dates"` // of its entries; leaps lie between them
+}
+
+func (r Rise) extent() Span { return Span{r.Dates[0].From, r.Dates[len(r.Dates)-1].Through} }
+
+// noteRise takes the date of the chain's next entry.
+func (ch *Chain) noteRise(op vsr.Op, date time.Time) {
+	if n := len(ch.Rises); n == 0 || date.Before(ch.Rises[n-1].extent().Through) {
+		ch.Rises = append(ch.Rises, Rise{op, Spans{{date, date}}})
+		return
+	}
+	r := &ch.Rises[len(ch.Rises)-1]
+	r.Last = op
+	if last := &r.Dates[len(r.Dates)-1]; date.Sub(last.Through) < leastLeap {
+		last.Through = date
+		return
+	}
+	if r.Dates = append(r.Dates, Span{date, date}); len(r.Dates) > maxLeaps+1 {
+		shortest := slices.MinFunc(r.leaps(), func(a, b Span) int { return cmp.Compare(a.length(), b.length()) })
+		r.Dates = r.Dates.With(shortest)
+	}
+}
+
+func (r Rise) leaps() (leaps []Span) {
+	for i := 1; i < len(r.Dates); i++ {
+		leaps = append(leaps, Span{r.Dates[i-1].Through, r.Dates[i].From})
+	}
+	return leaps
+}
+
+// riseOf returns the index of the rise that has the entry which dates a base.
+func (ch *Chain) riseOf(b Base) (rise int) {
+	for rise < len(ch.Rises)-1 && ch.Rises[rise].Last < max(b.Ready, b.DatedBy) {
+		rise++
+	}
+	return rise
+}
+
+// lastRiseWith returns the index of the last rise whose dates reach from before a time to after it, or 0.
+func (ch *Chain) lastRiseWith(at time.Time) int {
+	for rise, r := range slices.Backward(ch.Rises) {
+		extent := r.extent()
+		if rise == len(ch.Rises)-1 {
+			extent.Through = ch.End()
+		}
+		if (Spans{extent}).Has(at) {
+			return rise
+		}
+	}
+	return 0
+}
+
+// A Window is the entries of one rise. A zero bound leaves that side open.
+type Window struct{ First, Last vsr.Op }
+
+func (ch *Chain) window(rise int) (w Window) {
+	if rise > 0 {
+		w.First = ch.Rises[rise-1].Last + 1
+	}
+	if rise < len(ch.Rises)-1 {
+		w.Last = ch.Rises[rise].Last
+	}
+	return w
+}
+
+// owners has the times that belong to each rise. It is nil if the date has never fallen.
+type owners []Spans
+
+func (ch *Chain) owners() owners {
+	if len(ch.Rises) < 2 {
+		return nil
+	}
+	type claim struct {
+		Span
+		rise int
+		leap time.Duration
+	}
+	// What went by before the chain began is not known, but it was no leap of a later rise.
+	last := len(ch.Rises) - 1
+	claims := []claim{{Span{always, ch.Rises[0].extent().From}, 0, 1}}
+	for rise, r := range ch.Rises {
+		for _, span := range r.Dates {
+			claims = append(claims, claim{span, rise, 0})
+		}
+		for _, leap := range r.leaps() {
+			claims = append(claims, claim{leap, rise, leap.length()})
+			// Slow clocks were corrected here. Nothing shows when they had gone wrong, so the times between keep the state from before.
+			for earlier, e := range slices.Backward(ch.Rises[:rise]) {
+				if end := e.extent().Through; (Spans{leap}).Has(end) {
+					claims = append(claims, claim{Span{end, leap.Through}, earlier, 1})
+				}
+			}
+		}
+	}
+	claims = append(claims, claim{Span{ch.Rises[last].extent().Through, ch.End()}, last, 0})
+	slices.SortStableFunc(claims, func(a, b claim) int { return cmp.Compare(a.leap, b.leap) })
+	owned := make(owners, len(ch.Rises))
+	var taken Spans
+	for _, c := range claims {
+		for _, span := range (Spans{c.Span}).Without(taken) {
+			owned[c.rise] = owned[c.rise].With(span)
+		}
+		taken = taken.With(c.Span)
+	}
+	return owned
+}
+
+// of returns the rise to which a time belongs.
+func (o owners) of(at time.Time) int {
+	return max(0, slices.IndexFunc(o, func(s Spans) bool { return s.Has(at) }))
+}
+
+// after returns the times from a base's through another that the log has after that base.
+func (ch *Chain) after(o owners, b Base, through time.Time) (times Spans) {
+	all := Spans{}.With(Span{b.From, through})
+	if o == nil {
+		return all
+	}
+	for _, owned := range o[ch.riseOf(b):] {
+		for _, span := range all.Within(owned) {
+			times = times.With(span)
+		}
+	}
+	return times
+}
+
+// RisesWith returns the first and last rises that a replay of some times must read. It is false if the chain no longer has one of them.
+func (ch *Chain) RisesWith(wanted Span) (first, last Window, whole bool) {
+	wanted.Through = cmp.Or(wanted.Through, never)
+	var needed []int
+	for rise, owned := range ch.owners() {
+		owns := len(owned.Within(Spans{wanted}).Within(Spans{{Through: ch.End()}})) > 0
+		if ch.Rises[rise].Last >= ch.First && (owns || len(ch.Rises[rise].Dates.Within(Spans{wanted})) > 0) {
+			needed = append(needed, rise)
+		} else if owns && !wanted.From.IsZero() {
+			return first, last, false
+		}
+	}
+	if len(needed) == 0 {
+		return first, last, true
+	}
+	return ch.window(needed[0]), ch.window(needed[len(needed)-1]), true
+}
+
+// LacksFalls reports that the chain's date may have fallen before its Rises were kept. A whole Rereading then finds them.
+func (ch *Chain) LacksFalls() bool {
+	for i := 1; i < len(ch.Leads) && !ch.Confirmed.Equal(always); i++ {
+		if ch.Leads[i].Millis > ch.Leads[i-1].Millis {
+			return true
+		}
+	}
+	return false
+}
+
+// joinRises returns those of a whole reading, and then what a writer has noted of later entries.
+func joinRises(read, noted []Rise) []Rise {
+	if len(read) == 0 {
+		return noted
+	}
+	joined, end := slices.Clone(read), read[len(read)-1].Last
+	for i, r := range noted {
+		switch last := &joined[len(joined)-1]; {
+		case r.Last <= end:
+		case i > 0 && noted[i-1].Last >= end:
+			joined = append(joined, r)
+		default:
+			for _, span := range r.Dates {
+				last.Dates = last.Dates.With(span)
+			}
+			last.Last = r.Last
+		}
+	}
+	return joined
+}
