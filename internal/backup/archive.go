@@ -116,6 +116,15 @@ func (a *Archive) Catalog(ctx context.Context) (*catalog.Catalog, error) {
 	return c, err
 }
 
+// overtakenTries is how often a reading begins, if a writer's pruning keeps overtaking it.
+const overtakenTries = 3
+
+// overtaken reports whether a writer may have deleted objects that a catalog lists.
+func (a *Archive) overtaken(ctx context.Context, read *catalog.Catalog) bool {
+	now, err := a.Catalog(ctx)
+	return err == nil && now.HasPruned(read)
+}
+
 // BytesRead returns how many bytes of contents it has read.
 func (a *Archive) BytesRead() int64 { return a.read.Load() }
 

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
 	"slices"
 	"time"
 
+	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica"
@@ -106,12 +108,25 @@ func (b Batch) completed(state *broker.Broker, commit wire.Commit) Batch {
 // Replay gives the records of a prefix that were logged at since or later and before until, group by group.
 // It fails before it gives any if the catalog lacks a part of that time. A zero time stands for the backup's beginning or end.
 func (a *Archive) Replay(ctx context.Context, prefix string, since, until time.Time, take func(Batch) error) error {
-	all, err := a.Catalog(ctx)
-	if err == nil && (!since.IsZero() || !until.IsZero()) {
-		err = a.FindFalls(ctx, all)
+	for tries, given := 1, false; ; tries++ {
+		all, err := a.Catalog(ctx)
+		if err != nil {
+			return err
+		}
+		err = a.replay(ctx, all, prefix, since, until, func(b Batch) error { given = true; return take(b) })
+		if !errors.Is(err, bucket.ErrMissing) || !a.overtaken(ctx, all) {
+			return err
+		} else if given || tries == overtakenTries {
+			return fmt.Errorf("%w, probably because the backup's --keep has deleted it during this replay", err)
+		}
 	}
-	if err != nil {
-		return err
+}
+
+func (a *Archive) replay(ctx context.Context, all *catalog.Catalog, prefix string, since, until time.Time, take func(Batch) error) error {
+	if !since.IsZero() || !until.IsZero() {
+		if err := a.FindFalls(ctx, all); err != nil {
+			return err
+		}
 	}
 	var stretches []stretch
 	for group := range all.Groups {

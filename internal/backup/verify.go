@@ -33,10 +33,19 @@ type fault struct {
 
 // Verify reads every object that the catalog lists. A writer may be at work meanwhile.
 func (a *Archive) Verify(ctx context.Context) (Verdict, error) {
-	all, err := a.Catalog(ctx)
-	if err != nil {
-		return Verdict{}, err
+	for tries := 1; ; tries++ {
+		all, err := a.Catalog(ctx)
+		if err != nil {
+			return Verdict{}, err
+		}
+		v, err := a.verify(ctx, all)
+		if err != nil || len(v.Times)+len(v.Faults) > 0 || tries == overtakenTries || !a.overtaken(ctx, all) {
+			return v, err
+		}
 	}
+}
+
+func (a *Archive) verify(ctx context.Context, all *catalog.Catalog) (Verdict, error) {
 	v, before := Verdict{Cluster: all.Cluster, Faults: []string{}, Times: catalog.Spans{}}, a.BytesRead()
 	for group, g := range all.Groups {
 		if _, err := a.Facts(ctx, all, group); IsDamage(err) {

@@ -73,6 +73,14 @@ func (ch *Chain) thin() {
 	}
 }
 
+// HasPruned reports whether the catalog has ceased to list a base or entries that an earlier one did.
+func (c *Catalog) HasPruned(earlier *Catalog) bool {
+	return slices.ContainsFunc(earlier.Chains, func(was Chain) bool {
+		ch := c.Chain(was.Number)
+		return ch == nil || ch.First > was.First || slices.ContainsFunc(was.Bases, func(b Base) bool { return !ch.HasBase(b.Op) })
+	})
+}
+
 // IsGarbage reports whether an object may be deleted, once this catalog has been stored. It spares those
 // that a later catalog of the same writer could come to list, and any whose name is not a backup's.
 func (c *Catalog) IsGarbage(name string) bool {
