@@ -186,3 +186,37 @@ func TestATimeThatWentByTwiceIsTheFirstUnlessTheOperatorSaysOtherwise(t *testing
 		t.Errorf("a replay gives the entries %v: %v", got, err)
 	}
 }
+
+func TestASplitUnderWrongClocksIsInJustTheLaterRestores(t *testing.T) {
+	for _, wrong := range []time.Duration{time.Hour, -2 * time.Hour} {
+		w := newWorld(t, 1)
+		w.store.changed = nil
+		pass := func() (middle time.Time) {
+			for round := range 12 {
+				if w.now = w.now.Add(time.Second); round == 6 {
+					middle = w.now
+				}
+				for _, g := range w.groups {
+					g.write(0)
+					g.checkpoint = g.head()
+				}
+				w.round()
+			}
+			return middle
+		}
+		w.writer = w.newWriter(w.store, backup.Settings{Keep: 24 * time.Hour})
+		before := pass()
+		w.now = w.now.Add(wrong)
+		w.split(0)
+		pass()
+		w.now = w.now.Add(-wrong)
+		after := pass()
+		all := w.writer.Catalog()
+		if plans, err := all.Plans(before); err != nil || len(plans) != 2 || !all.Times().Has(before) {
+			t.Errorf("with clocks wrong by %v, the time before the split has %d groups: %v", wrong, len(plans), err)
+		}
+		if plans, err := all.Plans(after); err != nil || len(plans) != 3 || plans[2].Split != 0 || !all.Times().Has(after) {
+			t.Errorf("with clocks wrong by %v, the time after the split has %d groups: %v", wrong, len(plans), err)
+		}
+	}
+}

@@ -130,7 +130,7 @@ func (a *Archive) replay(ctx context.Context, all *catalog.Catalog, prefix strin
 	}
 	var stretches []stretch
 	for group := range all.Groups {
-		if !until.IsZero() && !until.After(all.Birth(group)) {
+		if wanted := (catalog.Spans{{From: since, Through: until.Add(-1).Truncate(time.Millisecond)}}); !until.IsZero() && all.Unborn(group).Covers(wanted) {
 			continue
 		}
 		s, err := a.findStretches(ctx, all, group, since, until)

@@ -50,6 +50,9 @@ type Catalog struct {
 type Group struct {
 	// Born is the time of the split that made it, if the copy of its parent has that entry.
 	Born time.Time `json:"born,omitzero"`
+	// BornIn and BornAt are the chain and the op of that entry. A catalog of 0.6.0 lacks them.
+	BornIn int    `json:"born_in,omitempty"`
+	BornAt vsr.Op `json:"born_at,omitempty"`
 	// Predates says that this split is older than the backup, or than the times that it keeps. Its copy may then lack its first entries.
 	Predates bool `json:"predates,omitempty"`
 	// Facts numbers the object that has its revocations, consumers' names and directory. It is 0 until there is one.
@@ -240,7 +243,8 @@ func (c *Catalog) Extend(group int, leads broker.Leads, steps []Step) {
 		c.extend(ch, &steps[i])
 		for child := len(c.Groups) - c.Map.Version(); child < len(c.Groups); child++ {
 			if split := c.Map.SplitOf(child); split.Parent == group && split.At == ch.Commit {
-				c.Groups[child].Born = ch.Through
+				g := &c.Groups[child]
+				g.Born, g.BornIn, g.BornAt = ch.Through, ch.Number, ch.Head
 			}
 		}
 	}
@@ -305,6 +309,9 @@ func (ch *Chain) WantsBase(checkpoint vsr.Op, keep time.Duration) bool {
 	last, spacing := ch.Bases[len(ch.Bases)-1], baseSpacing
 	if keep > 0 {
 		spacing = min(spacing, keep/4)
+	}
+	if last.From.Sub(ch.Through) >= leastLeap { // the date has fallen, and that base has none of the times until it is back
+		spacing = 0
 	}
 	return checkpoint > last.Op && !last.From.IsZero() && (ch.SinceBase >= max(leastLogPerBase, logPerBase*last.Size) || ch.Through.Sub(last.From).Abs() >= spacing)
 }

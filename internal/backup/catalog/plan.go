@@ -44,8 +44,11 @@ func (c *Catalog) GroupTimes(group int) (spans Spans) {
 func (c *Catalog) Times() Spans {
 	spans := c.GroupTimes(0)
 	for group := 1; group < len(c.Groups); group++ {
-		unborn := Span{time.UnixMilli(0), c.Birth(group).Add(-time.Millisecond)}
-		spans = spans.Within(c.GroupTimes(group).With(unborn))
+		times := c.GroupTimes(group)
+		for _, unborn := range c.Unborn(group) {
+			times = times.With(unborn)
+		}
+		spans = spans.Within(times)
 	}
 	return spans
 }
@@ -174,7 +177,7 @@ func (c *Catalog) PlansAfterFall(until time.Time) (plans []Plan, _ error) {
 // whose first copy is unfinished, goes back to its parent's state just before that split.
 func (c *Catalog) Plans(until time.Time) (plans []Plan, _ error) {
 	count := len(c.Groups)
-	for !until.IsZero() && count > 1 && until.Before(c.Birth(count-1)) {
+	for !until.IsZero() && count > 1 && c.Unborn(count-1).Has(until.Truncate(time.Millisecond)) {
 		count--
 	}
 	for group := range count {
@@ -202,10 +205,10 @@ func (c *Catalog) Follow(group int, has wire.Commit) (Plan, bool) {
 func (c *Catalog) planOrInherit(group int, until time.Time) (Plan, bool) {
 	plan, ok := c.Plan(group, until)
 	for split := c.Map.SplitOf(group); !ok && split != nil; split = c.Map.SplitOf(group) {
-		born := c.Birth(group)
+		unborn := c.Unborn(group)
 		group = split.Parent
-		switch before := c.GroupTimes(group).Without(Spans{{born, never}}); {
-		case !until.IsZero() && !until.Before(born):
+		switch before := c.GroupTimes(group).Within(unborn); {
+		case !until.IsZero() && !unborn.Has(until.Truncate(time.Millisecond)):
 			return Plan{}, false
 		case !until.IsZero():
 			plan, ok = c.Plan(group, until)

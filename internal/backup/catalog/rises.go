@@ -52,8 +52,10 @@ func (r Rise) leaps() (leaps []Span) {
 }
 
 // riseOf returns the index of the rise that has the entry which dates a base.
-func (ch *Chain) riseOf(b Base) (rise int) {
-	for rise < len(ch.Rises)-1 && ch.Rises[rise].Last < max(b.Ready, b.DatedBy) {
+func (ch *Chain) riseOf(b Base) int { return ch.riseAt(max(b.Ready, b.DatedBy)) }
+
+func (ch *Chain) riseAt(op vsr.Op) (rise int) {
+	for rise < len(ch.Rises)-1 && ch.Rises[rise].Last < op {
 		rise++
 	}
 	return rise
@@ -145,6 +147,26 @@ func (ch *Chain) after(o owners, b Base, through time.Time) (times Spans) {
 		}
 	}
 	return times
+}
+
+// Unborn returns the times at which a restore has no such group, since its parent's log has yet to reach the split.
+func (c *Catalog) Unborn(group int) Spans {
+	g := &c.Groups[group]
+	unborn := Spans{}.With(Span{always, c.Birth(group).Add(-time.Millisecond)})
+	parent := c.Chain(g.BornIn)
+	if g.BornAt == 0 || parent == nil {
+		return unborn
+	}
+	split := parent.riseAt(g.BornAt)
+	for rise, owned := range parent.owners() {
+		if rise > split {
+			unborn = unborn.Without(owned)
+		}
+		for i := 0; rise < split && i < len(owned); i++ {
+			unborn = unborn.With(owned[i])
+		}
+	}
+	return unborn
 }
 
 // RisesWith returns the first and last rises that a replay of some times must read. It is false if the chain no longer has one of them.

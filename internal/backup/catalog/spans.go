@@ -70,6 +70,11 @@ func (s Spans) Without(other Spans) Spans {
 	return s
 }
 
+// Covers reports whether all of some times, from 1970 on, are among them.
+func (s Spans) Covers(other Spans) bool {
+	return len(s) > 0 && len(other.Within(Spans{{always, never}}).Without(s)) == 0
+}
+
 // Has reports whether a time is among them.
 func (s Spans) Has(at time.Time) bool { return len(s.Within(Spans{{at, at}})) > 0 }
 
