@@ -220,3 +220,32 @@ func TestASplitUnderWrongClocksIsInJustTheLaterRestores(t *testing.T) {
 		}
 	}
 }
+
+func TestWrongClocksHideNoGap(t *testing.T) {
+	for _, wrong := range []time.Duration{time.Hour, -2 * time.Hour} {
+		d := newDatedWorld(t, 0)
+		d.run(8)
+		miss := func() (gap time.Time) {
+			d.down = true
+			d.run(8)
+			d.down = false
+			return d.real.Add(-4 * datedStep)
+		}
+		var gap time.Time
+		if d.setClocks(wrong); wrong < 0 { // so that the date falls within the gap
+			gap = miss()
+		}
+		d.run(8)
+		if d.setClocks(0); wrong > 0 {
+			gap = miss()
+		}
+		d.run(8)
+		if all := d.writer.Catalog(); len(all.Chains) != 2 || all.Times().Has(gap) {
+			t.Errorf("with clocks wrong by %v, its %d chains offer %v, which includes %v", wrong, len(all.Chains), all.Times(), gap)
+		}
+		if err := d.archive().Replay(t.Context(), "t", gap, gap.Add(datedStep), func(backup.Batch) error { return nil }); err == nil {
+			t.Errorf("with clocks wrong by %v, it replays the gap", wrong)
+		}
+		d.expectRightTimes(len(d.records) - 4)
+	}
+}

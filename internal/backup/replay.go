@@ -176,7 +176,7 @@ func (a *Archive) findStretches(ctx context.Context, all *catalog.Catalog, group
 				return nil, err
 			}
 		}
-		if (i > 0 || !since.IsZero()) && len(last.Undone.Within(catalog.Spans{wanted})) > 0 {
+		if (i > 0 || !since.IsZero()) && len(all.Lacked(last).Within(catalog.Spans{wanted})) > 0 {
 			continue
 		}
 		if s, found, err := a.findStart(ctx, all, chains[0], since, until); err != nil || found {

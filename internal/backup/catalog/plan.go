@@ -30,9 +30,9 @@ func (c *Catalog) Logs(group int) (logs [][]*Chain) {
 // GroupTimes returns the times to which one group can be restored.
 func (c *Catalog) GroupTimes(group int) (spans Spans) {
 	for _, ch := range c.Of(group) {
-		owners := ch.owners()
+		owners, lacked := ch.owners(), c.Lacked(ch)
 		for _, b := range ch.Bases {
-			for _, span := range ch.times(owners, b) {
+			for _, span := range ch.times(owners, b).Without(lacked) {
 				spans = spans.With(span)
 			}
 		}
@@ -231,9 +231,12 @@ func (c *Catalog) Plan(group int, until time.Time) (Plan, bool) {
 	}
 	sound := (*Chain).times
 	// A restore then names the damaged object, or finds that somebody has put it back.
-	listed := func(ch *Chain, o owners, b Base) Spans { return ch.after(o, b, ch.End()).Without(ch.Undone) }
+	listed := func(ch *Chain, o owners, b Base) Spans { return ch.after(o, b, ch.End()) }
 	for _, times := range []func(*Chain, owners, Base) Spans{sound, listed} {
 		for _, ch := range c.Of(group) {
+			if c.Lacked(ch).Has(until) {
+				continue
+			}
 			o := ch.owners()
 			if plan := ch.plan(until, o.of(until), func(b Base) bool { return times(ch, o, b).Has(until) }); len(plan.Bases) > 0 {
 				return plan, true

@@ -149,6 +149,27 @@ func (ch *Chain) after(o owners, b Base, through time.Time) (times Spans) {
 	return times
 }
 
+// Lacked returns the times that a chain passes over, and cannot restore. Beside Undone, those are its leaps
+// over times that a neighbouring chain has too, because the date fell in the gap between the two.
+func (c *Catalog) Lacked(ch *Chain) Spans {
+	lacked, chains := ch.Undone, c.Of(ch.Group)
+	for i := 1; i < len(chains); i++ {
+		before, after := chains[i-1], chains[i]
+		if ch != before && ch != after || after.First <= before.Head || !after.Restorable() {
+			continue
+		}
+		twice := Spans{}.With(Span{after.Bases[0].From, before.Through})
+		for _, rise := range ch.Rises {
+			for _, leap := range rise.leaps() {
+				if inner := (Span{leap.From.Add(time.Millisecond), leap.Through.Add(-time.Millisecond)}); len(twice.Within(Spans{inner})) > 0 {
+					lacked = lacked.With(inner)
+				}
+			}
+		}
+	}
+	return lacked
+}
+
 // Unborn returns the times at which a restore has no such group, since its parent's log has yet to reach the split.
 func (c *Catalog) Unborn(group int) Spans {
 	g := &c.Groups[group]
