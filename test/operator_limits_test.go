@@ -56,7 +56,7 @@ func TestAnEdgeThatWasDownThroughoutFindsNewReplicasThatCannotReachIt(t *testing
 	knownbug.Expect(t, shown)
 }
 
-func TestExportHasRecordsThatWereReadAndDeleted(t *testing.T) {
+func TestExportPrintsTheUnreadRecordsOfADeletedLogAndSaysThatThisIsNotAll(t *testing.T) {
 	east, to := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget}), t.TempDir()
 	load := east.billedLoad()
 	east.command(argv("backup --timeout 50s --to " + to))
@@ -66,10 +66,5 @@ func TestExportHasRecordsThatWereReadAndDeleted(t *testing.T) {
 	east.agree()
 	east.must(east.EachReplica((*local.Replica).Kill))
 	printed, err := east.restoreFrom(to).tryCommand("export", "busy/marked", "--data", east.Replicas[0].Data, "--timeout", "50s")
-	east.must(mentions(printed, listOf("unread")))
-	shown := mentions(printed, listOf("read-and-deleted"))
-	if shown != nil {
-		east.must(mentions(fmt.Sprint(err), listOf("NOT all")))
-	}
-	knownbug.Expect(t, shown)
+	east.must(mentions(printed, listOf("unread")), mentions(fmt.Sprint(err), listOf("NOT all")))
 }

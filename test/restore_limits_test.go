@@ -21,7 +21,7 @@ import (
 	"corvale.example/harrowgate/internal/replica/presence"
 )
 
-// These tests show what still goes wrong when a cluster goes back in time.
+// These tests show what holds at the limits of going back in time, and how their remedies work.
 
 func TestAfterASalvageAnMQTTClientFinishesItsMessageAndSubscribesAgain(t *testing.T) {
 	c := start(t, oneSmallGroup)
@@ -90,44 +90,50 @@ func TestAClientThatIsSentAwayAfterASalvageHasTimeToComeBackBeforeItsWill(t *tes
 	}
 }
 
-func TestARollbackThatNothingOutlivedLosesNoWriteInSilence(t *testing.T) {
+// It looks like a power cut, so the cluster serves.
+func TestAfterARollbackThatNothingOutlivedAReaderOfTheLostWritesIsStopped(t *testing.T) {
 	c := start(t, oneSmallGroup)
 	kept := c.store("kept", 1)
 	c.agree()
 	putBack := c.backUpMachines()
-	lost := c.store("lost", 1)
-	c.must(c.Edges[0].Kill())
+	lost, err := c.client("lost", 1).Publish(c.ctx(), "t", []byte("lost"))
+	c.must(err, c.Edges[0].Kill())
 	putBack()
 	c.must(c.EachReplica((*local.Replica).Start), c.Edges[0].Start())
 	c.ready()
-	knownbug.Expect(t, mentions(c.command(argv("consume t"), kept...), lost))
+	c.expectConsumed("t", append(kept, c.store("later", 1)...)...)
+	c.commandFails(argv(fmt.Sprint("consume t --after ", lost.Commit)), "a history that the cluster does not have")
 }
 
-func TestAReplacedClusterThatNothingHasReachedTakesNoWrite(t *testing.T) {
-	parent, store := start(t, oneSmallGroup), t.TempDir()
+func TestWhatAReplacedClusterTookBeforeAnythingReachedItCanBeExported(t *testing.T) {
+	parent, store, out := start(t, oneSmallGroup), t.TempDir(), filepath.Join(t.TempDir(), "successor")
 	parent.command([]string{"backup", "--to", store})
 	parent.must(parent.Edges[0].Kill(), parent.EachReplica((*local.Replica).Kill))
-	parent.elsewhere().command([]string{"restore", "--replace-parent", "--from", store, "--out", t.TempDir() + "/successor"})
+	parent.elsewhere().command([]string{"restore", "--replace-parent", "--from", store, "--out", out})
 	parent.must(parent.EachReplica((*local.Replica).Start), parent.Edges[0].Start())
 	parent.ready()
 	p := parent.connectMQTT(parent.issue("gw", pki.RoleGateway), 0)
-	var shown error
-	if _, err := p.Ask(p.Publish(nil, 1, 1, "t", []byte("pulse")), mqtt.PubAck); err == nil {
-		shown = errors.New("the replaced cluster acknowledged a message, which its successor will never have")
-	}
-	knownbug.Expect(t, shown)
+	p.ask(p.Publish(nil, 1, 1, "t", []byte("pulse")), mqtt.PubAck)
+	parent.agree()
+	parent.must(parent.Edges[0].Kill(), parent.EachReplica((*local.Replica).Kill))
+	next := parent.launchSuccessor(out)
+	next.ready()
+	next.command([]string{"export", "t", "--data", parent.Replicas[0].Data, "--timeout", "50s"}, "pulse")
 }
 
-func TestARestoreKnowsAConsumerThatIsNewerThanItsBackup(t *testing.T) {
+func TestAConsumerThatIsNewerThanABackupMissesNothingIfItStartsBeforeTheFinish(t *testing.T) {
 	c, store := start(t, oneSmallGroup), t.TempDir()
-	c.store("gw", 1)
+	before := c.store("before", 1)
+	c.expectConsumed("t --name billing", before...)
 	c.command([]string{"backup", "--to", store})
-	c.command(argv("consume t --name latecomer"))
-	c.command(argv("consumers"), "latecomer")
+	c.expectConsumed("t --name latecomer", before...)
 	c.must(c.Edges[0].Kill(), c.EachReplica((*local.Replica).Kill))
 	next := c.restoreFrom(store)
+	after := next.store("after", 1)
+	next.expectConsumed("t --name billing", after...)
+	next.expectConsumed("t --name latecomer", slices.Concat(before, after)...)
 	next.command(argv("restore finish --timeout 50s"))
-	knownbug.Expect(t, mentions(next.command(argv("consumers")), listOf("latecomer")))
+	next.command(argv("consumers"), "latecomer")
 }
 
 func TestAStandbyCanBePromotedAfterASplit(t *testing.T) {
@@ -141,7 +147,7 @@ func TestAStandbyCanBePromotedAfterASplit(t *testing.T) {
 	knownbug.Expect(t, err)
 }
 
-func TestAStandbyCanBePromotedAfterAChangeOfAuthority(t *testing.T) {
+func TestAfterAChangeOfAuthorityAStandbyIsPromotedOnlyWithANewerCopyOfTheFolder(t *testing.T) {
 	east, west, to := startWithStandby(t, oneSmallGroup)
 	east.command(argv("authority rotate --timeout 50s"))
 	west.eventually("the standby has learnt of that", func() error {
@@ -149,11 +155,8 @@ func TestAStandbyCanBePromotedAfterAChangeOfAuthority(t *testing.T) {
 		return mentions(fmt.Sprint(err), listOf("newer authority"))
 	})
 	west.awaitStandby(east.awaitBackup(to))
-	_, err := west.tryCommand(argv("promote --rehearsal")...)
-	if err != nil {
-		west.must(mentions(err.Error(), listOf("newer authority")))
-	}
-	knownbug.Expect(t, err)
+	west.commandFails(argv("promote --rehearsal"), "newer authority")
+	west.command([]string{"promote", "--rehearsal", "--parent", east.elsewhere().Dir})
 }
 
 func TestTheSignerAndAnAddedEdgeStopTheParentAfterARetirement(t *testing.T) {

@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"syscall"
 	"testing"
@@ -10,10 +11,9 @@ import (
 	"corvale.example/harrowgate/internal/backup"
 	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/backup/catalog"
-	"corvale.example/harrowgate/internal/lab/knownbug"
 )
 
-func TestABackupOffersNoTimeThatNeedsChangedBytesAheadOfItsScrub(t *testing.T) {
+func TestChangedBytesThatNobodyHasReadFailARestoreAndVerifyWithdrawsTheirTimes(t *testing.T) {
 	w := newWorld(t, 1)
 	for range 4 {
 		for _, g := range w.groups {
@@ -28,7 +28,19 @@ func TestABackupOffersNoTimeThatNeedsChangedBytesAheadOfItsScrub(t *testing.T) {
 		}
 	}
 	w.round()
-	knownbug.Expect(t, w.offersTooMuch())
+	offered, a := w.offer().Times, &backup.Archive{Store: w.store}
+	plans, err := w.writer.Catalog().Plans(offered[0].From)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := w.newRebuild()
+	if err := errors.Join(r.Advance(t.Context(), a, plans[0], plans[0].Chain.Head), r.Close()); !backup.IsDamage(err) {
+		t.Errorf("a restore gives %v", err)
+	}
+	v, err := a.Verify(t.Context())
+	if err := errors.Join(err, a.Report(t.Context(), v), w.writer.ReadReport(t.Context()), w.offersTooMuch()); err != nil || len(v.Faults) == 0 {
+		t.Errorf("verify finds %q: %v", v.Faults, err)
+	}
 }
 
 // A fullStore still deletes.
@@ -37,7 +49,7 @@ type fullStore struct{ bucket.Store }
 func (fullStore) Put(context.Context, string, []byte) error          { return syscall.ENOSPC }
 func (fullStore) Swap(context.Context, string, []byte, []byte) error { return syscall.ENOSPC }
 
-func TestAShorterKeepMakesRoomInAFullStore(t *testing.T) {
+func TestAFullStoreKeepsAllThatItOffersAndIsPrunedOnceItHasRoom(t *testing.T) {
 	w := newWorld(t, 1)
 	for range 20 {
 		w.work(0, false)
@@ -45,19 +57,17 @@ func TestAShorterKeepMakesRoomInAFullStore(t *testing.T) {
 		w.round()
 	}
 	w.store.changed = nil // its check goes by the longer time
-	deletes := func(store bucket.Store) error {
-		before := len(w.store.objects)
-		writer := w.newWriter(store, backup.Settings{Keep: time.Second})
-		if err := writer.Tidy(t.Context(), w.now); len(w.store.objects) >= before {
-			return fmt.Errorf("nothing is deleted: %w", err)
-		}
-		return nil
+	offered, objects := w.offer().Times, len(w.store.objects)
+	tidy := func(store bucket.Store) error {
+		return w.newWriter(store, backup.Settings{Keep: time.Second}).Tidy(t.Context(), w.now)
 	}
-	shown := deletes(fullStore{w.store})
-	if err := deletes(w.store); shown != nil && err != nil {
-		t.Fatal("with room:", err)
+	if err := tidy(fullStore{w.store}); !errors.Is(err, syscall.ENOSPC) {
+		t.Errorf("without room it gives %v", err)
 	}
-	knownbug.Expect(t, shown)
+	w.expectOffered(offered)
+	if err := tidy(w.store); err != nil || len(w.store.objects) >= objects {
+		t.Errorf("with room, %d of %d objects remain: %v", len(w.store.objects), objects, err)
+	}
 }
 
 // offersTooMuch reports the writer's times that Verify does not confirm.

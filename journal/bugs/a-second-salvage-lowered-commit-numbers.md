@@ -50,7 +50,7 @@ Take a first salvage, whose numbers begin at N. A moment later there is a second
 
 To be right in B, a first salvage's numbers would have to rise by a month in every moment, and 53 bits allow only some hundreds of such steps. So no rule is right in both A and B. The rule that is right in A was kept: a wrong clock is ordinary, and a blind salvage also loses its predecessors' revocations.
 0.5.0 is right in B and wrong in A. A needs no clock that is a month wrong: one that is 30 s behind the log makes a start skip up to six days.
-`TestASalvageThatHasNothingInCommonWithTwoEarlierOnesLeadsThem` is expected to fail.
+So it is a condition of the guarantees. `TestASalvageThatHasNothingInCommonWithTwoEarlierOnesLeadsThemOnceItIsRepeated` tests the remedy.
 
 Likewise a parent whose clock was wrong by more than the lead, after the last copy that survives, leaves the same copy as one whose clock was right. Any finite lead has such a run.
 

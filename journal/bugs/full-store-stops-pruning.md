@@ -4,4 +4,4 @@
 - **How it shows:** If the store refuses all writes, a shorter `--keep` frees nothing.
 - **Cause:** The catalog must stop offering a time before that time's objects are deleted, and saving it is a write.
 - **Fix:** None has been built. Deleting first would leave a catalog that offers times which are gone, for as long as the store refuses writes. That trades a stop for a wrong answer.
-- **Test:** `TestAShorterKeepMakesRoomInAFullStore`, which is expected to fail.
+- **Test:** `TestAFullStoreKeepsAllThatItOffersAndIsPrunedOnceItHasRoom`. The manual states the limit.
