@@ -18,7 +18,7 @@ const repeatPatience = 3 * time.Second
 func (c *Conn) decidePresence(found *wire.MQTTSession, allowed bool) {
 	doubted, finishes := found.Doubted && c.config.Reads, len(found.Held) > 0 || found.Finishing
 	c.relist = (!allowed && len(found.Outgoing) == 0 || doubted) && !finishes
-	if (doubted || !allowed && c.config.Format() >= wire.Format6) && !c.relist {
+	if (doubted || !allowed) && !c.relist {
 		c.reopensAt = c.now + repeatPatience
 	}
 	for _, o := range c.outgoing {
@@ -36,10 +36,9 @@ func (c *Conn) reopen() {
 	unfinished := len(c.held) + len(c.waiting) + len(c.releases) + len(c.changes) + len(c.inFlight)
 	if unfinished == 0 && c.command == nil && !c.midPacket() && !slices.ContainsFunc(c.outgoing, func(o *outgoing) bool { return o.stage != reserved }) {
 		c.dismiss(mqtt.Errorf(mqtt.Unavailable, "a subscription may have been lost, so the client must connect again"))
-		if c.config.Format() >= wire.Format6 { // it hangs up once this is stored, and may say its last word only after the next CONNECT
-			c.forgetDeliveries()
-			c.begin(&wire.MQTTCommand{Reopens: true}, nil)
-			c.sendCommand()
-		}
+		// It hangs up once this is stored, and may say its last word only after the next CONNECT.
+		c.forgetDeliveries()
+		c.begin(&wire.MQTTCommand{Reopens: true}, nil)
+		c.sendCommand()
 	}
 }

@@ -8,7 +8,6 @@ import (
 )
 
 func TestAfterASalvageAPublisherIsSentAwayOnlyOnceItsMessagesAreFinished(t *testing.T) {
-	needFormat(t, wire.Format6)
 	r := newRig(t, mqtt.V5)
 	r.config.Reads = true
 	r.send(r.Connect("c", true, 0))
@@ -32,7 +31,6 @@ func TestAfterASalvageAPublisherIsSentAwayOnlyOnceItsMessagesAreFinished(t *test
 }
 
 func TestAClientThatHasLostARightIsSentAwayOnceItsDeliveriesAreFinished(t *testing.T) {
-	needFormat(t, wire.Format6)
 	connect := func(found wire.MQTTSession) *rig {
 		r := newRig(t, mqtt.V5)
 		r.send(r.Connect("c", true, 0))

@@ -96,9 +96,6 @@ func TestABusyGroupLeavesTheOthersATurn(t *testing.T) {
 }
 
 func TestATopicsRetainedMessageIsTheNewestOfAnyGroup(t *testing.T) {
-	if storyFormat < wire.Format6 {
-		t.Skip("retained messages have times from format 6 on")
-	}
 	d := newDashboard(t, 2)
 	d.holdsQueries = true
 	d.send(d.Subscribe(2, 1, "own/#"))
@@ -124,7 +121,6 @@ func TestATopicsRetainedMessageIsTheNewestOfAnyGroup(t *testing.T) {
 }
 
 func TestNoRetainedMessageWithoutATimeHidesAnothers(t *testing.T) {
-	needFormat(t, wire.Format6)
 	d := newDashboard(t, 2)
 	d.holdsQueries = true
 	d.send(d.Subscribe(2, 1, "own/#"))
@@ -154,7 +150,7 @@ func TestRetainedMessagesDoNotWaitLongForAGroupThatIsDown(t *testing.T) {
 func TestASessionIsPresentThoughItsSubscriptionHasBranchesOrShares(t *testing.T) {
 	for filter, groups := range map[string]int{"own/#": 2, "$share/g/own/#": 1} {
 		r := newRig(t, mqtt.V5)
-		r.format, r.config.Gateway, r.config.Lease, r.config.Groups = wire.Format5, false, 1, func() *wire.Map { return &wire.Map{Roots: groups} }
+		r.manual, r.config.Gateway, r.config.Lease, r.config.Groups = true, false, 1, func() *wire.Map { return &wire.Map{Roots: groups} }
 		r.send(r.Connect("c", true, 0))
 		r.grant(wire.MQTTSession{Present: true, Subscriptions: []wire.MQTTSubscription{{Filter: filter, Options: 2}}})
 		if flags := r.last.Write[2]; flags != 1 {

@@ -59,14 +59,14 @@ func (c *Conn) wantsCheck() bool { return c.wanted > c.passed && !c.ousted }
 
 // outboxWantsCheck reports whether a check must store the outbox. A command could wait behind messages for which the disk has no room.
 func (c *Conn) outboxWantsCheck() bool {
-	return c.outboxLags() && c.revisesOutbox() && !c.ending
+	return c.outboxLags() && !c.ending
 }
 
 func (c *Conn) check() *wire.Submit {
 	part := wire.MQTTCommand{Checks: true, Client: c.client, Persistent: c.persistent || c.resumed, Marks: c.raiseMarks()}
 	// A full disk that has refused the outbox still answers a check without it, and a position may wait for that.
 	refused := !c.isStored(c.checkStores)
-	if c.checkStores = 0; c.revisesOutbox() && (!refused || !c.wantsCheck()) {
+	if c.checkStores = 0; !refused || !c.wantsCheck() {
 		c.checkStores = c.outboxToStore(&part)
 	}
 	return &wire.Submit{Session: c.session, MQTT: part.Append(nil)}

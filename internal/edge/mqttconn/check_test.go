@@ -11,7 +11,7 @@ import (
 
 func TestRecordsAndAcknowledgementsPassOnlyWhileTheConnectionHasItsSession(t *testing.T) {
 	r := listeningRig(t, 1, 10)
-	r.format = storyFormat
+	r.manual = true
 	r.deliver(wire.Delivery{Result: wire.OK}, "own/a")
 	r.expect("")
 	r.commit()
@@ -24,7 +24,7 @@ func TestRecordsAndAcknowledgementsPassOnlyWhileTheConnectionHasItsSession(t *te
 
 func TestACheckGoesPastACommandThatAFullDiskPutsOff(t *testing.T) {
 	r := listeningRig(t, 1, 10)
-	r.format = storyFormat
+	r.manual = true
 	r.send(r.message(1, 1))
 	r.deliver(wire.Delivery{Result: wire.OK}, "own/a")
 	r.answer(&wire.Answer{Result: wire.RetryLater, RetryAfter: 100})
@@ -34,7 +34,7 @@ func TestACheckGoesPastACommandThatAFullDiskPutsOff(t *testing.T) {
 
 func TestAnIdleConnectionShowsThatItsSessionIsInUse(t *testing.T) {
 	r := listeningRig(t, 1, 10)
-	r.format, r.now = storyFormat, r.last.Wake
+	r.manual, r.now = true, r.last.Wake
 	if r.poll(); r.submit == nil {
 		t.Fatalf("it has said nothing by %v", r.now)
 	}

@@ -79,8 +79,7 @@ func (c *Conn) nextCommand() {
 	part.Released = c.takeReleases()
 	messages := c.takeMessages(part.Released)
 	changes, listed := c.changesToStore(&part), c.listToStore(&part)
-	sends := c.outboxLags() && !c.revisesOutbox() && !c.ending
-	if len(part.Released) == 0 && len(messages) == 0 && changes == 0 && len(listed) == 0 && !part.Subscribes && !part.Swept && !sends {
+	if len(part.Released) == 0 && len(messages) == 0 && changes == 0 && len(listed) == 0 && !part.Subscribes && !part.Swept {
 		return
 	}
 	if c.wantsCheck() || changes > 0 || part.Ends {

@@ -63,11 +63,7 @@ type Config struct {
 	// Lease names this run of the edge: see wire.MQTTRenewal. Issued is when the certificate was.
 	Lease, Issued uint64
 	Precedents    wire.Precedents // of that certificate
-	// Format returns a format that the group which it writes to has reached.
-	Format func() wire.Format
-	// ReadFormat does the same for the group that it reads.
-	ReadFormat func() wire.Format
-	// ReadsFull reports whether that group's disk is full.
+	// ReadsFull reports whether the disk of the group that it reads is full.
 	ReadsFull func() bool
 	// ExpiryClock returns the time by which the group that it writes to judges expiries: see wire.Extras.Expiry.
 	ExpiryClock func(now time.Duration) uint64

@@ -3,7 +3,6 @@ package mqttconn
 import (
 	"bytes"
 	"cmp"
-	"flag"
 	"fmt"
 	"slices"
 	"strings"
@@ -15,22 +14,6 @@ import (
 	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
-
-var storyFormat wire.Format
-
-// TestMain tells every story in each format in which clients are served.
-func TestMain(m *testing.M) {
-	flag.Parse()
-	for _, storyFormat = range []wire.Format{wire.Format6, wire.Format5} {
-		if m.Run() != 0 {
-			fmt.Println("in format", storyFormat)
-			return
-		}
-		if flag.Lookup("test.fuzz").Value.String() != "" || flag.Lookup("test.fuzzworker").Value.String() == "true" {
-			return
-		}
-	}
-}
 
 // A rig is a connection whose requests the test answers.
 type rig struct {
@@ -48,7 +31,7 @@ type rig struct {
 	queries      []Query
 	holdsQueries bool // otherwise the rig answers them with no messages
 	hungUp       bool
-	format       wire.Format // unless set, it is storyFormat, and the rig answers checks and what a session's own position needs
+	manual       bool // otherwise the rig answers checks and what a session's own position needs
 	pushedOut    bool
 	full         bool   // see Config.ReadsFull
 	waits        bool   // see Config.Waits
@@ -63,12 +46,12 @@ func newRig(t testing.TB, version mqtt.Version) *rig {
 	r := &rig{Codec: mqttclient.Codec{Version: version}, t: t}
 	r.Conn = New(0, Config{
 		Name: "gw", Gateway: true, MayWrite: own, MayRead: own, Since: 1, Nonce: wire.Nonce{1}, Room: &Room{Uploads: new(upload.Room)},
-		IsCommand: func(prefix []byte) bool { return bytes.HasPrefix(prefix, []byte("own/commands/")) },
-		PushedOut: func() { r.pushedOut = true },
-		Format:    func() wire.Format { return cmp.Or(r.format, storyFormat) }, Waits: func(uint64) bool { return r.waits },
+		IsCommand:   func(prefix []byte) bool { return bytes.HasPrefix(prefix, []byte("own/commands/")) },
+		PushedOut:   func() { r.pushedOut = true },
+		Waits:       func(uint64) bool { return r.waits },
 		ExpiryClock: func(now time.Duration) uint64 { return rigClock + uint64(now.Milliseconds()) }, Primaries: func() uint64 { return r.primaries },
 	})
-	r.config.ReadFormat, r.config.ReadsFull = r.config.Format, func() bool { return r.full }
+	r.config.ReadsFull = func() bool { return r.full }
 	return r
 }
 
@@ -99,7 +82,7 @@ func (r *rig) poll() {
 	if r.queries = append(r.queries, r.last.Queries...); len(r.queries) > 0 && !r.holdsQueries {
 		r.retained(noMark-1, "")
 	}
-	if r.format != 0 {
+	if r.manual {
 		return
 	}
 	if r.submit != nil && wire.IsMQTTCheck(r.submit.MQTT) {
@@ -138,9 +121,7 @@ func (r *rig) answer(a *wire.Answer) {
 }
 
 func (r *rig) grant(found wire.MQTTSession) {
-	if r.config.Format() >= wire.Format6 {
-		found.Drawn = cmp.Or(found.Drawn, 11) // so record 11 has the same packet id in every format
-	}
+	found.Drawn = cmp.Or(found.Drawn, 11) // so record 11 has the same packet id at QoS 1 and 2
 	r.kept = found
 	r.answer(&wire.Answer{Result: wire.Registered, Session: 5, MQTT: found.Append(nil)})
 }
@@ -313,7 +294,7 @@ func TestWhatIsNotSupportedIsRefusedAndNoted(t *testing.T) {
 		{"authentication", true, func(r *rig) []byte { return with(r, 0x15, 0, 1, 'm').Connect("c", false, 0) }, "-", "connack (8c)."},
 		{"no identifier", true, func(r *rig) []byte { return r.Connect("", true, 0) }, "connack (02).", "-"},
 		{"retained command", false, func(r *rig) []byte {
-			r.format = wire.Format5
+			r.manual = true
 			return mqttclient.MarkRetained(r.Publish(nil, 1, 1, "own/commands/open", nil))
 		}, ".", "puback 1 (87)"},
 		{"alias", false, func(r *rig) []byte { return with(r, 0x23, 0, maxAliases+1).Publish(nil, 1, 1, "own/t", nil) }, "-", "disconnect (94)."},

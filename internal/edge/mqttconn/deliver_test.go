@@ -125,7 +125,7 @@ func TestAGapHoldsNoRecordsOnAFullDisk(t *testing.T) {
 // The subscription's own position waits for a deletion that the full disk puts off, and its shared one may be what fills the disk.
 func TestANewSubscriptionReadsAFullDiskWhateverItsSubackWaitsFor(t *testing.T) {
 	r := connectedRig(t, mqtt.V5, wire.MQTTSession{})
-	r.format, r.full = wire.Format5, true
+	r.manual, r.full = true, true
 	r.unswept = []wire.MQTTSessionPosition{wire.MQTTSessionPositionOf(r.client, "own/old")}
 	r.poll()
 	r.Positioned(r.now, &wire.Positioned{ID: r.positions[0].ID, Result: wire.RetryLater})

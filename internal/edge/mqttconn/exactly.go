@@ -18,8 +18,6 @@ import (
 //   - A command that has expired or been cancelled gets no PUBREL, and its id is not used again.
 //   - The positions pass a record at its PUBCOMP. The session keeps the delivery until they have.
 //   - A PUBCOMP proves a delivery only on the connection that carried the PUBLISH.
-//
-// A session of format 5 cannot store a PUBREC. Its positions pass the record then, and the PUBREL waits for them.
 
 // mayEnd reports whether a record's PUBREL could have to be withheld.
 func (c *Conn) mayEnd(r *wire.Record) bool {
@@ -169,9 +167,9 @@ func (o *outgoing) isUnderWay() bool { return published <= o.stage && o.stage < 
 
 func (o *outgoing) awaitsRelease() bool { return o.stage == published || o.stage == received }
 
-// isFinal reports whether no connection will publish a delivery again. In format 5 a fleet command is judged before that, since its position will call it delivered.
+// isFinal reports whether no connection will publish a delivery again. One that goes on without a PUBREC is a command that has ended.
 func (c *Conn) isFinal(o *outgoing) bool {
-	return o.stage == received && (o.Received && c.isStored(o.revision) || !o.Received && (o.unjudged || o.endsAt == 0 || c.laggingHolder(o) == nil))
+	return o.stage == received && (!o.Received || c.isStored(o.revision))
 }
 
 // sendReleases takes what is due from the front of each group's queue, and reports whether there was any.
@@ -228,10 +226,6 @@ func (c *Conn) takeReceipt(p *mqtt.Packet) {
 	case p.Reason.Failed():
 		o.unproven = true
 		c.finishDelivery(o, p)
-	case c.persistent && !c.revisesOutbox():
-		if o.stage = received; !o.unjudged {
-			c.acknowledged(p)
-		}
 	default:
 		o.stage, o.Received, o.revision = received, true, c.revise()
 	}

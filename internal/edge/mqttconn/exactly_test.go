@@ -14,12 +14,6 @@ import (
 
 // In these stories a record's packet id is its commit number plus 1.
 
-func needFormat(t *testing.T, format wire.Format) {
-	if storyFormat < format {
-		t.Skip("this needs format", format)
-	}
-}
-
 func atQoS2(filters ...string) wire.MQTTSession {
 	found := wire.MQTTSession{Present: true}
 	for _, filter := range filters {
@@ -99,9 +93,8 @@ func noticeOf(r wire.Record) wire.Record {
 }
 
 func TestAtQoS2EachPacketWaitsForTheSessionAndThePositionForThePubComp(t *testing.T) {
-	needFormat(t, wire.Format6)
 	r := exactRig(t)
-	r.format = wire.Format6
+	r.manual = true
 	r.deliver(wire.Delivery{Result: wire.OK}, "own/a", "own/b")
 	r.expect("")
 	part, _ := r.commit()
@@ -112,28 +105,11 @@ func TestAtQoS2EachPacketWaitsForTheSessionAndThePositionForThePubComp(t *testin
 	r.expect("publish own/a, publish own/b")
 	r.commit()
 	r.expect("pubrel 12")
-	r.format = 0
+	r.manual = false
 	r.poll()
 	r.expectNoAdvance("the program may not have the record")
 	r.send(r.Ack(nil, mqtt.PubComp, 12))
 	r.positioned(wire.PositionAdvance, 11)
-}
-
-func TestInFormat5ThePubRelWaitsForThePosition(t *testing.T) {
-	if storyFormat != wire.Format5 {
-		t.Skip("only format 5 stores packet ids and no PUBRECs")
-	}
-	r := exactRig(t)
-	r.deliver(wire.Delivery{Result: wire.OK}, "own/a", "own/b")
-	r.expect("")
-	part, _ := r.commit()
-	if first := r.got[0]; len(part.Outgoing) != 2 || part.Revision != 0 || first.ID != part.Outgoing[0].ID || first.QoS != 2 {
-		t.Fatalf("it stores %+v, and sends %+v", part.MQTTOutbox, first)
-	}
-	r.send(r.Ack(nil, mqtt.PubRec, 12))
-	r.expect("publish own/a, publish own/b")
-	r.positioned(wire.PositionAdvance, 11)
-	r.expect("pubrel 12")
 }
 
 func TestAResumedSessionFinishesItsDeliveriesUnderTheirIDs(t *testing.T) {
@@ -148,7 +124,6 @@ func TestAResumedSessionFinishesItsDeliveriesUnderTheirIDs(t *testing.T) {
 }
 
 func TestEachCopyOfARecordIsFinishedUnderItsOwnID(t *testing.T) {
-	needFormat(t, wire.Format6)
 	resume := func(found wire.MQTTSession) *rig {
 		r := resumedRig(t, false, found, 10, 10)
 		r.deliverTo(2, wire.Delivery{}, record(11, "own/a"))
@@ -169,7 +144,6 @@ func TestEachCopyOfARecordIsFinishedUnderItsOwnID(t *testing.T) {
 }
 
 func TestAProgramGetsTheRecordsOfSeveralFiltersInOrder(t *testing.T) {
-	needFormat(t, wire.Format6)
 	for _, qos := range []uint8{1, 2} {
 		found := atQoS2("own/open", "own/close")
 		found.Subscriptions[1].Options = qos
@@ -183,7 +157,6 @@ func TestAProgramGetsTheRecordsOfSeveralFiltersInOrder(t *testing.T) {
 }
 
 func TestNoPubRelPassesOneFromBeforeASplit(t *testing.T) {
-	needFormat(t, wire.Format6)
 	d := newDashboard(t, 1)
 	d.list[0].Options = 2
 	d.serve(0, 20, 20)
@@ -204,7 +177,6 @@ func TestACleanSessionsPositionWaitsForThePubComp(t *testing.T) {
 }
 
 func TestOnlyAPubCompOnTheConnectionOfItsPublishProvesADelivery(t *testing.T) {
-	needFormat(t, wire.Format6)
 	for _, reconnects := range []bool{false, true} {
 		r := resumedRig(t, true, atQoS2("own/#"), 10)
 		r.deliverTo(1, wire.Delivery{}, fleetCommand(11))
@@ -222,7 +194,6 @@ func TestOnlyAPubCompOnTheConnectionOfItsPublishProvesADelivery(t *testing.T) {
 }
 
 func TestACommandThatHasEndedGetsNoPubRel(t *testing.T) {
-	needFormat(t, wire.Format6)
 	pubrec := mqttclient.Codec{}.Ack(nil, mqtt.PubRec, 12)
 	returns := func(r *rig) *rig {
 		r = resumedRig(t, true, r.kept, 10)
@@ -256,7 +227,6 @@ func TestACommandThatHasEndedGetsNoPubRel(t *testing.T) {
 }
 
 func TestTheIDOfARepeatedPublishIsNotUsedAgain(t *testing.T) {
-	needFormat(t, wire.Format6)
 	r := exactRig(t)
 	r.deliverTo(1, wire.Delivery{}, record(11, "own/a"))
 	r = resumedRig(t, false, r.kept, 10)
@@ -269,7 +239,6 @@ func TestTheIDOfARepeatedPublishIsNotUsedAgain(t *testing.T) {
 }
 
 func TestAConsumerThatGivesNoReceiveMaximumHasTwentyMessagesUnfinished(t *testing.T) {
-	needFormat(t, wire.Format6)
 	r := exactRig(t)
 	if r.deliverTo(1, wire.Delivery{}, records(10, 50, "own/a")...); len(r.got) != 20 || len(r.run(true)) != 50 {
 		t.Errorf("it is sent %d at once, or not all in the end", len(r.got))
@@ -277,7 +246,6 @@ func TestAConsumerThatGivesNoReceiveMaximumHasTwentyMessagesUnfinished(t *testin
 }
 
 func TestAFullOutboxOfLaterRecordsStopsNothing(t *testing.T) {
-	needFormat(t, wire.Format6)
 	var later []wire.MQTTOutgoing
 	for i := range uint16(200) {
 		later = append(later, wire.MQTTOutgoing{ID: 5000 + i, Commit: wire.Commit(5000 + i)})
@@ -289,7 +257,6 @@ func TestAFullOutboxOfLaterRecordsStopsNothing(t *testing.T) {
 }
 
 func TestUnfinishedDeliveriesGoBeforeANewFiltersBacklog(t *testing.T) {
-	needFormat(t, wire.Format6)
 	r, readings := resumedRig(t, false, atQoS2("own/reading"), 10), records(10, 300, "own/reading")
 	r.deliverTo(1, wire.Delivery{}, readings...)
 
@@ -307,7 +274,6 @@ func TestUnfinishedDeliveriesGoBeforeANewFiltersBacklog(t *testing.T) {
 }
 
 func TestAGroupThatIsDownStopsNoOtherAtQoS2(t *testing.T) {
-	needFormat(t, wire.Format6)
 	d := newDashboard(t, 2)
 	d.list[0].Options, d.list[1].Options, d.sendWindow = 2, 2, 1
 	d.deliverTo(2, wire.Delivery{}, records(10, 300, "own/b")...)
@@ -319,7 +285,6 @@ func TestAGroupThatIsDownStopsNoOtherAtQoS2(t *testing.T) {
 }
 
 func TestQoS2GoesOnBehindAMessageThatAFullDiskPutsOff(t *testing.T) {
-	needFormat(t, wire.Format6)
 	r := resumedRig(t, true, atQoS2("own/#"), 10)
 	r.send(r.message(1, 1))
 	r.answer(&wire.Answer{Result: wire.RetryLater, RetryAfter: 60_000})
@@ -329,32 +294,7 @@ func TestQoS2GoesOnBehindAMessageThatAFullDiskPutsOff(t *testing.T) {
 	}
 }
 
-func TestInFormat5APositionPassesAFleetCommandOnlyOnceItIsJudged(t *testing.T) {
-	if storyFormat != wire.Format5 {
-		t.Skip("only in format 5 does a position move before the PUBREL")
-	}
-	r := resumedRig(t, true, atQoS2("own/#"), 10)
-	r.deliverTo(1, wire.Delivery{}, fleetCommand(11))
-	r.commit()
-	r.send(r.Ack(nil, mqtt.PubRec, 12))
-	r.expectNoAdvance("the command may have been cancelled")
-	r.deliverTo(r.review.reader, wire.Delivery{}, fleetCommand(11))
-	r.positioned(wire.PositionAdvance, 11)
-	r.expect("publish own/valve, pubrel 12")
-	r.send(r.Ack(nil, mqtt.PubComp, 12))
-	r.commit()
-
-	r.deliverTo(1, wire.Delivery{}, fleetCommand(12))
-	r.commit()
-	r.send(r.Ack(nil, mqtt.PubRec, 13))
-	r.deliverTo(r.review.reader, wire.Delivery{}, noticeOf(fleetCommand(12)))
-	r.commit()
-	r.positioned(wire.PositionAdvance, 12)
-	r.expect("publish own/valve")
-}
-
 func TestADeliveryThatAnUnsubscribeAndAGoodbyeCutShortIsFinished(t *testing.T) {
-	needFormat(t, wire.Format6)
 	r := exactRig(t)
 	r.deliverTo(1, wire.Delivery{}, record(11, "own/a"))
 	r.send(r.Unsubscribe(1, "own/#"), mqttclient.Goodbye)
@@ -367,7 +307,6 @@ func TestADeliveryThatAnUnsubscribeAndAGoodbyeCutShortIsFinished(t *testing.T) {
 }
 
 func TestASubscriptionThatAFullDiskCannotStoreReadsMoreThanItsOutboxHolds(t *testing.T) {
-	needFormat(t, wire.Format6)
 	r := resumedRig(t, true, atQoS2())
 	r.send(r.message(1, 1))
 	r.answer(&wire.Answer{Result: wire.RetryLater, RetryAfter: 60_000})
@@ -379,7 +318,6 @@ func TestASubscriptionThatAFullDiskCannotStoreReadsMoreThanItsOutboxHolds(t *tes
 }
 
 func TestReadingAheadGivesNoIDToARecordThatTheClientHasHad(t *testing.T) {
-	needFormat(t, wire.Format6)
 	found := atQoS2("own/#")
 	found.Revision = 1
 	found.Former = []wire.MQTTFormer{{MQTTSubscription: wire.MQTTSubscription{Filter: "own/had", Options: 2}, Through: []wire.Commit{41}}}
@@ -396,7 +334,6 @@ func TestReadingAheadGivesNoIDToARecordThatTheClientHasHad(t *testing.T) {
 }
 
 func TestAnUnsubscribeWaitsForTheDeliveriesOfAFilterThatWasNeverStored(t *testing.T) {
-	needFormat(t, wire.Format6)
 	found := atQoS2()
 	found.Revision, found.Outgoing = 1, []wire.MQTTOutgoing{{ID: 12, Commit: 11, Unlisted: true}}
 	r := resumedRig(t, true, found)
@@ -413,7 +350,6 @@ func TestAnUnsubscribeWaitsForTheDeliveriesOfAFilterThatWasNeverStored(t *testin
 }
 
 func TestStoringAFilterAtLastDoesNotReleaseItsDeliveriesUnread(t *testing.T) {
-	needFormat(t, wire.Format6)
 	found := atQoS2("own/old")
 	found.Revision, found.Outgoing = 1, []wire.MQTTOutgoing{{ID: 12, Commit: 11, Unlisted: true}, {ID: 22, Commit: 21}}
 	r := resumedRig(t, false, found, 20)
@@ -430,7 +366,6 @@ func TestStoringAFilterAtLastDoesNotReleaseItsDeliveriesUnread(t *testing.T) {
 }
 
 func TestACommandWhoseFilterEndsAfterItsPubRecIsStillJudged(t *testing.T) {
-	needFormat(t, wire.Format6)
 	for _, live := range []bool{true, false} {
 		found, command := atQoS2(), fleetCommand(11)
 		found.Revision, found.Outgoing = 1, []wire.MQTTOutgoing{{ID: 12, Commit: 11, Received: true, MayEnd: true}}
@@ -459,7 +394,6 @@ func TestACommandWhoseFilterEndsAfterItsPubRecIsStillJudged(t *testing.T) {
 }
 
 func TestAProgramThatExitsAtItsSecondCommandGetsTheOthersLater(t *testing.T) {
-	needFormat(t, wire.Format6)
 	r, backlog := resumedRig(t, true, atQoS2("own/#"), 10), records(10, 4, "own/a")
 	r.deliverTo(1, wire.Delivery{}, backlog...)
 	for taken := 0; taken < 2; r.got = r.got[1:] {

@@ -24,7 +24,6 @@ func (r *rig) readAll(list ...wire.Record) (topics []string) {
 }
 
 func TestAnUnsubscribeAndAGoodbyeThatOvertakeUnfinishedDeliveriesDoubleNothing(t *testing.T) {
-	needFormat(t, wire.Format6)
 	r, backlog := exactRig(t), records(10, 3, "own/a")
 	r.deliverTo(1, wire.Delivery{}, backlog[:2]...)
 
@@ -44,7 +43,6 @@ func TestAnUnsubscribeAndAGoodbyeThatOvertakeUnfinishedDeliveriesDoubleNothing(t
 }
 
 func TestAChangeOfFiltersThatWasNeverStoredDoublesNothing(t *testing.T) {
-	needFormat(t, wire.Format6)
 	for _, unsubscribesFirst := range []bool{true, false} {
 		r, backlog := resumedRig(t, true, atQoS2("own/a"), 10), records(10, 2, "own/a")
 		r.send(r.message(1, 1))
@@ -67,7 +65,6 @@ func TestAChangeOfFiltersThatWasNeverStoredDoublesNothing(t *testing.T) {
 }
 
 func TestAnEndedFilterDoesNotReachOverRecordsThatItHadOnlyGivenIDs(t *testing.T) {
-	needFormat(t, wire.Format6)
 	found := atQoS2("own/#", "own/last")
 	found.Subscriptions[1].Options = 1
 	r, last := resumedRig(t, false, found, 10, 10), record(14, "own/last")
@@ -82,7 +79,6 @@ func TestAnEndedFilterDoesNotReachOverRecordsThatItHadOnlyGivenIDs(t *testing.T)
 }
 
 func TestRecordsKeepTheirOrderIfAFilterIsReplacedBehindUnfinishedDeliveries(t *testing.T) {
-	needFormat(t, wire.Format6)
 	found, list := atQoS2("own/open", "own/close"), []wire.Record{record(11, "own/close"), record(12, "own/open"), record(13, "own/close")}
 	found.Revision, found.Outgoing = 1, []wire.MQTTOutgoing{{ID: 7, Commit: 11}}
 	r := resumedRig(t, false, found, 10, 10)
@@ -102,7 +98,6 @@ func TestRecordsKeepTheirOrderIfAFilterIsReplacedBehindUnfinishedDeliveries(t *t
 }
 
 func TestAnOlderFilterThatWaitsDoesNotRepeatTheLastRecordOfOneThatEnds(t *testing.T) {
-	needFormat(t, wire.Format6)
 	found, last := atQoS2("own/a", "own/+"), record(12, "own/a")
 	found.Revision, found.Outgoing = 1, []wire.MQTTOutgoing{{ID: 7, Commit: 12}}
 	r := resumedRig(t, false, found, 10, 10)
@@ -120,7 +115,6 @@ func TestAnOlderFilterThatWaitsDoesNotRepeatTheLastRecordOfOneThatEnds(t *testin
 }
 
 func TestAFilterWhoseRenewalWasNeverStoredRepeatsNothingThatALaterOneHasBrought(t *testing.T) {
-	needFormat(t, wire.Format6)
 	r, backlog := resumedRig(t, true, atQoS2("own/a", "own/+"), 10, 10), records(10, 2, "own/a")
 	r.send(r.message(1, 1))
 	r.answer(&wire.Answer{Result: wire.RetryLater, RetryAfter: 60_000})

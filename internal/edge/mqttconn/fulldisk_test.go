@@ -86,7 +86,7 @@ func TestAConnectDoesNotWaitForMessagesThatArePutOffAndWillComeAgain(t *testing.
 func TestOnAFullDiskSubscriptionsChangeThoughAMessageWaits(t *testing.T) {
 	r := connectedRig(t, mqtt.V5, wire.MQTTSession{Present: true, Subscriptions: []wire.MQTTSubscription{{Filter: "own/old", Options: 1}}})
 	r.positioned(wire.PositionOpen, 10)
-	r.format = wire.Format5
+	r.manual = true
 	r.send(r.message(1, 1))
 	r.answer(&wire.Answer{Result: wire.RetryLater, RetryAfter: 1000})
 	for id := range uint16(2 * maxEarlyChanges) {
@@ -108,7 +108,7 @@ func TestOnAFullDiskSubscriptionsChangeThoughAMessageWaits(t *testing.T) {
 func TestOnAFullDiskAFilterThatIsTakenUpAgainLeavesNoPositionStanding(t *testing.T) {
 	r := connectedRig(t, mqtt.V5, wire.MQTTSession{Present: true, Subscriptions: []wire.MQTTSubscription{{Filter: "own/#", Options: 1}}})
 	r.positioned(wire.PositionOpen, 10)
-	r.format = wire.Format5
+	r.manual = true
 	r.send(r.message(1, 1))
 	r.answer(&wire.Answer{Result: wire.RetryLater, RetryAfter: 1000})
 	r.send(r.Unsubscribe(2, "own/#"), r.Subscribe(3, 1, "own/#"))
@@ -124,7 +124,7 @@ func TestOnAFullDiskAFilterThatIsTakenUpAgainLeavesNoPositionStanding(t *testing
 func TestAFilterThatIsTakenUpAgainKeepsThePositionThatItHasOpened(t *testing.T) {
 	r := connectedRig(t, mqtt.V5, wire.MQTTSession{Present: true, Subscriptions: []wire.MQTTSubscription{{Filter: "own/#", Options: 1}}})
 	r.positioned(wire.PositionOpen, 10)
-	r.format = wire.Format5
+	r.manual = true
 	r.send(r.Unsubscribe(2, "own/#"), r.Subscribe(3, 1, "own/#"))
 	r.positioned(wire.PositionOpen, 10)
 	r.commit() // the list
@@ -143,7 +143,7 @@ func TestAFilterThatIsTakenUpAgainKeepsThePositionThatItHasOpened(t *testing.T) 
 func TestALeftoverPositionThatMustWaitHoldsUpNoOther(t *testing.T) {
 	r := connectedRig(t, mqtt.V5, wire.MQTTSession{})
 	idle, holder := wire.MQTTSessionPositionOf(r.client, "own/idle"), wire.MQTTSessionPositionOf(r.client, "own/busy")
-	r.format, r.unswept = wire.Format5, []wire.MQTTSessionPosition{idle, holder}
+	r.manual, r.unswept = true, []wire.MQTTSessionPosition{idle, holder}
 	r.poll()
 	for _, step := range []struct {
 		position wire.MQTTSessionPosition
@@ -170,7 +170,7 @@ func TestALeftoverPositionThatMustWaitHoldsUpNoOther(t *testing.T) {
 func TestALeftoverThatMustWaitKeepsNoOtherFiltersPositionClosed(t *testing.T) {
 	for leftover, want := range map[string]bool{"own/idle": true, "own/#": false} {
 		r := connectedRig(t, mqtt.V5, wire.MQTTSession{})
-		r.format, r.unswept = wire.Format5, []wire.MQTTSessionPosition{wire.MQTTSessionPositionOf(r.client, leftover)}
+		r.manual, r.unswept = true, []wire.MQTTSessionPosition{wire.MQTTSessionPositionOf(r.client, leftover)}
 		r.send(r.Subscribe(1, 1, "own/#"))
 		opened := false
 		for range 10 {

@@ -40,20 +40,16 @@ func (c *Conn) habitBit(s *subscription) uint64 {
 	return 1 << ((hash + c.client) % habitBits)
 }
 
-// trace runs just before a delivery's PUBREL is sent. Format 5 keeps no habits, so there the socket's end alone decides.
+// trace runs just before a delivery's PUBREL is sent.
 func (c *Conn) trace(o *outgoing) {
-	switch {
-	case c.persistent || !c.config.Gateway || c.config.ReadAll == nil || o.sender == nil:
-	case !c.revisesOutbox():
-		o.traced = true
-	default:
-		bit := c.habitBit(o.sender)
-		c.shown |= bit
-		if cmp.Or(c.habits, firstHabits)&bit != 0 && !c.isInUse(emptyID) {
-			c.releaseNothing()
-			o.traced, o.tracer = true, c.emptyReleases
-			c.out.Break = len(c.out.Write)
-		}
+	if c.persistent || !c.config.Gateway || c.config.ReadAll == nil || o.sender == nil {
+		return
+	}
+	bit := c.habitBit(o.sender)
+	c.shown |= bit
+	if cmp.Or(c.habits, firstHabits)&bit != 0 && !c.isInUse(emptyID) {
+		c.releaseNothing()
+		o.tracer, c.out.Break = c.emptyReleases, len(c.out.Write)
 	}
 }
 
@@ -69,7 +65,7 @@ func (c *Conn) finishAtGoodbye() {
 		return
 	}
 	o := c.outgoing[i]
-	answers := o.traced && o.tracer <= c.emptyReceipts
+	answers := o.tracer != 0 && o.tracer <= c.emptyReceipts
 	c.justLeft = answers && !c.hungUp && !c.wakeAt(c.endedAt+farewellPatience)
 	if answers && c.hungUp && c.config.ReadAll() {
 		o.unproven = true

@@ -10,7 +10,6 @@ import (
 
 // releasedRig is a clean session behind a proxy, which has been sent the PUBREL of record 11.
 func releasedRig(t *testing.T, client string, habits uint64) *rig {
-	needFormat(t, wire.Format6)
 	r := newRig(t, mqtt.V311)
 	r.config.ReadAll = func() bool { return true } // the proxy has
 	r.send(r.Connect(client, false, 0), r.Subscribe(1, 2, "own/#"))

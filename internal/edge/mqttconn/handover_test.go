@@ -36,7 +36,7 @@ func TestAConnectTakesTheSessionOnlyOnceTheEarlierConnectionIsSilent(t *testing.
 	const storesFor = 10 * time.Second
 	for unconfirmed, patience := range map[bool]time.Duration{false: silentPatience, true: longPatience} {
 		r := newRig(t, mqtt.V5)
-		r.format = storyFormat
+		r.manual = true
 		r.send(r.Connect("c", true, 0))
 		for r.awaitSubmit().Defers {
 			r.answer(&wire.Answer{Result: wire.Conflict, Next: wire.RequestNum(min(r.now, storesFor)), MQTT: (&wire.MQTTSession{Unconfirmed: unconfirmed}).Append(nil)})

@@ -35,7 +35,7 @@ const (
 	emptyID = 1 << 15
 )
 
-// newID returns the packet id for a record at QoS 1, or in format 5. It depends only on the record and the copy, so a message that comes again
+// newID returns the packet id for a record at QoS 1. It depends only on the record and the copy, so a message that comes again
 // has the id that it had, and a PUBACK from before a reconnection means the same record. If a recent message had that id,
 // whose PUBACK may yet come twice, the record gets one from the upper half, which is used for nothing else.
 func (c *Conn) newID(s *subscription, commit wire.Commit) uint16 {
@@ -55,10 +55,7 @@ func (c *Conn) isInUse(id uint16) bool {
 }
 
 // takeID returns the packet id for a record at QoS 2. It must not be sent before the outbox is stored.
-func (c *Conn) takeID(s *subscription, commit wire.Commit) uint16 {
-	if !c.revisesOutbox() {
-		return c.newID(s, commit)
-	}
+func (c *Conn) takeID(commit wire.Commit) uint16 {
 	i := slices.IndexFunc(c.spareIDs, func(id uint16) bool { return !c.isInUse(id) }) // by a message at QoS 1
 	if i < 0 {
 		return c.drawID(commit)
@@ -69,7 +66,7 @@ func (c *Conn) takeID(s *subscription, commit wire.Commit) uint16 {
 }
 
 // drawID returns the id that has gone unused for longest.
-// A new count starts at a varying place above the ids that format 5 uses, since the client may hold messages from then, or from a session that the cluster has forgotten.
+// A new count starts at a varying place above the ids that format 5 used, since the client may hold messages from then, or from a session that the cluster has forgotten.
 func (c *Conn) drawID(start wire.Commit) uint16 {
 	c.drawn = cmp.Or(c.drawn, emptyID+uint64(start%(emptyID/2)))
 	c.revision++ // a clean session stores this change too
@@ -84,7 +81,7 @@ func (c *Conn) drawID(start wire.Commit) uint16 {
 
 // drawAhead gives a consumer's clean session one id with its SUBSCRIBE, since a full disk would not store one later.
 func (c *Conn) drawAhead() {
-	if !c.persistent && !c.config.Gateway && c.revision == 0 && c.revisesOutbox() {
+	if !c.persistent && !c.config.Gateway && c.revision == 0 {
 		c.spareIDs = append(c.spareIDs, c.drawID(wire.Commit(c.session)))
 	}
 }

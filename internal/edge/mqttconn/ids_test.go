@@ -43,7 +43,6 @@ func numbered(after wire.Commit, count int) (list []wire.Record, topics []string
 }
 
 func TestMosquittoGetsEachRecordOnceAfterThousandsOfFailuresWithAFullWindow(t *testing.T) {
-	needFormat(t, wire.Format6)
 	client, session := mosquitto{held: map[uint16][]string{}}, atQoS2("own/#")
 	for failure := range wire.Commit(3000) {
 		at := 10 + 45*failure
@@ -62,7 +61,6 @@ func TestMosquittoGetsEachRecordOnceAfterThousandsOfFailuresWithAFullWindow(t *t
 }
 
 func TestACleanStartAvoidsTheIDsOfUnreleasedMessages(t *testing.T) {
-	needFormat(t, wire.Format6)
 	client, r := mosquitto{held: map[uint16][]string{}}, listeningRig(t, 2, 10)
 	r.deliverTo(1, wire.Delivery{}, record(11, "own/cancelled"))
 	client.take(r, false)

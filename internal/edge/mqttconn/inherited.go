@@ -50,7 +50,7 @@ func (c *Conn) wasReused(id uint16) bool {
 
 // refuseAtLimit refuses the waiting messages at QoS 2 if only ids of earlier connections fill the session.
 func (c *Conn) refuseAtLimit() {
-	if c.ending || len(c.unnamed) < c.heldLimit() || !c.awaitsRelease() {
+	if c.ending || len(c.unnamed) < heldLimit || !c.awaitsRelease() {
 		return
 	}
 	why := mqtt.Errorf(mqtt.OverQuota, "the session of client %q holds %d packet ids that it has never released; connect it once with a clean start", c.label, len(c.unnamed))

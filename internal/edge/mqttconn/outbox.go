@@ -21,7 +21,6 @@ type outbox struct {
 	// revision counts the changes, and the session has those through storedRevision.
 	revision, storedRevision uint64
 	formerRevision           uint64 // at which former last changed
-	revised                  bool   // the session's outbox was found in the layout of format 6
 }
 
 // An outgoing is one delivery at QoS 2.
@@ -39,8 +38,7 @@ type outgoing struct {
 	endsAt   time.Duration   // its PUBREL is withheld from then on
 	unjudged bool            // it is a fleet command, and the log has yet to permit its PUBREL: see review.go
 	sources  []*subscription // unless empty, it waits to be published again, and one of these may read its record: see review.go
-	traced   bool            // a goodbye may stand for its PUBCOMP: see goodbye.go
-	tracer   int             // how many PUBRELs for no message the client must have answered for that
+	tracer   int             // unless 0, a goodbye may stand for its PUBCOMP once the client has answered so many PUBRELs for no message: see goodbye.go
 	retried  bool            // the client has had no room for it before
 	unproven bool            // its end does not show that the client's program has had it
 }
@@ -59,7 +57,7 @@ const (
 func (c *Conn) inheritOutbox(found *wire.MQTTOutbox) {
 	c.outbox = outbox{
 		packetIDs: packetIDs{found.Drawn, found.Spare, found.Repeated, withheldIDs{ids: found.Withheld}}, former: found.Former,
-		revision: found.Revision, storedRevision: found.Revision, revised: found.Revision != 0 || found.Drawn != 0,
+		revision: found.Revision, storedRevision: found.Revision,
 		goodbyes: goodbyes{habits: found.Habits},
 	}
 	for _, stored := range found.Outgoing {
@@ -67,12 +65,6 @@ func (c *Conn) inheritOutbox(found *wire.MQTTOutbox) {
 		c.outgoing = append(c.outgoing, &outgoing{MQTTOutgoing: stored, group: int(stored.Group), wasUnlisted: stored.Unlisted})
 	}
 	slices.SortStableFunc(c.outgoing, func(a, b *outgoing) int { return cmp.Compare(a.Commit, b.Commit) })
-}
-
-// revisesOutbox reports whether the session stores all of its outbox. In format 5 it stores only the ids of deliveries.
-func (c *Conn) revisesOutbox() bool {
-	c.revised = c.revised || min(c.config.Format(), c.config.ReadFormat()) >= wire.Format6
-	return c.revised
 }
 
 // revise notes a change that only a persistent session stores, and returns the revision that has it.
@@ -94,10 +86,7 @@ func (c *Conn) outboxToStore(part *wire.MQTTCommand) (revision uint64) {
 	if !c.outboxLags() {
 		return 0
 	}
-	part.Sends = true
-	if c.revisesOutbox() {
-		part.Revision, part.Drawn, part.Habits = c.revision, c.drawn, c.learnt
-	}
+	part.Sends, part.Revision, part.Drawn, part.Habits = true, c.revision, c.drawn, c.learnt
 	if !c.persistent {
 		return c.revision
 	}
@@ -184,7 +173,7 @@ func (c *Conn) mayTakeID() bool {
 	if c.config.Gateway && slices.ContainsFunc(c.outgoing, func(o *outgoing) bool { return o.stage == published }) {
 		return false // the commit that stores that delivery's PUBREC can store the id too
 	}
-	return c.persistent || !c.revisesOutbox() || len(c.spareIDs) > 0 || !c.config.ReadsFull() && len(c.outgoing) < c.windowAtQoS2()
+	return c.persistent || len(c.spareIDs) > 0 || !c.config.ReadsFull() && len(c.outgoing) < c.windowAtQoS2()
 }
 
 // reserveAhead makes deliveries for a group's next records, so that they need no commit each. A later connection must give up
@@ -243,7 +232,7 @@ func (c *Conn) unsentAtQoS2(group int) iter.Seq2[*subscription, *wire.Record] {
 
 func (c *Conn) reserveID(s *subscription, r *wire.Record) *outgoing {
 	o := &outgoing{stage: reserved, group: s.group, MQTTOutgoing: wire.MQTTOutgoing{
-		ID: c.takeID(s, r.Commit), Group: uint8(c.groups.Writer(s.group, r.Commit)), Commit: r.Commit, Filter: s.copyMark(),
+		ID: c.takeID(r.Commit), Group: uint8(c.groups.Writer(s.group, r.Commit)), Commit: r.Commit, Filter: s.copyMark(),
 		MayEnd: c.mayEnd(r), Unlisted: s.unlisted,
 	}}
 	if s.isExact() && int(o.Group) == s.group && c.acknowledgedThrough(s) >= s.taken {

@@ -57,7 +57,7 @@ func (c *Conn) staysBehind(s, other *subscription) bool {
 // holdersOf returns the subscriptions that would send a record again on a later connection, until their positions have passed it.
 func (c *Conn) holdersOf(s *subscription, r *wire.Record) (holders []*subscription) {
 	for _, other := range c.list {
-		if other == s || c.alsoFor(s, other, r) && (!c.staysBehind(other, s) || !c.revisesOutbox()) {
+		if other == s || c.alsoFor(s, other, r) && !c.staysBehind(other, s) {
 			holders = append(holders, other)
 		}
 	}
@@ -265,11 +265,7 @@ func (c *Conn) wasEnding(filter string) bool {
 	return slices.ContainsFunc(c.former, func(f wire.MQTTFormer) bool { return f.Filter == filter && !f.Renewed })
 }
 
-func (c *Conn) reviseFormer() {
-	if c.revisesOutbox() {
-		c.formerRevision = c.revise()
-	}
-}
+func (c *Conn) reviseFormer() { c.formerRevision = c.revise() }
 
 // acknowledgedThrough returns the commit number through which each of a subscription's records has had its PUBACK, or is in the outbox.
 func (c *Conn) acknowledgedThrough(s *subscription) wire.Commit {

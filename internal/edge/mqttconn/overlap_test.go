@@ -9,7 +9,6 @@ import (
 )
 
 func TestAWiderFilterRepeatsNothingOnAnyLaterConnection(t *testing.T) {
-	needFormat(t, wire.Format6)
 	for _, replaces := range []bool{false, true} {
 		r := resumedRig(t, true, atQoS2("own/valve"))
 		if r.send(r.Subscribe(1, 2, "own/#")); replaces {
@@ -31,7 +30,6 @@ func TestAWiderFilterRepeatsNothingOnAnyLaterConnection(t *testing.T) {
 
 // Another session of the gateway has acknowledged the records under the wider filter.
 func TestAnOlderFilterLosesNothingToANewOneThatStartsFurtherOn(t *testing.T) {
-	needFormat(t, wire.Format6)
 	r := resumedRig(t, true, atQoS2("own/valve", "own/#"), 10, 20)
 	r.deliverTo(1, wire.Delivery{}, record(11, "own/valve"))
 	r.expect("publish own/valve")
@@ -58,7 +56,6 @@ func TestACleanConsumerLosesNothingToALaterFilterThatStartsAtThePresent(t *testi
 }
 
 func TestAFilterThatIsGivenUpCountsForLaterOnesAndNotForEarlierOnes(t *testing.T) {
-	needFormat(t, wire.Format6)
 	r := resumedRig(t, false, atQoS2("own/a/1", "own/+/1", "own/b/+"), 5, 20, 5)
 	r.send(r.Unsubscribe(1, "own/+/1"))
 	r.commit()
@@ -69,7 +66,6 @@ func TestAFilterThatIsGivenUpCountsForLaterOnesAndNotForEarlierOnes(t *testing.T
 }
 
 func TestAnUnsubscribeBetweenAConnectAndAGoodbyeKeepsHowFarItsFilterHadCome(t *testing.T) {
-	needFormat(t, wire.Format6)
 	r := resumedRig(t, false, atQoS2("own/old"))
 	r.send(r.Unsubscribe(1, "own/old"), mqttclient.Goodbye)
 	r.open(10)
@@ -79,7 +75,6 @@ func TestAnUnsubscribeBetweenAConnectAndAGoodbyeKeepsHowFarItsFilterHadCome(t *t
 }
 
 func TestAFilterWhoseUnsubscribeWasNotStoredRepeatsNothingThatALaterOneSent(t *testing.T) {
-	needFormat(t, wire.Format6)
 	found := atQoS2("own/#", "own/a")
 	found.Revision, found.Former = 1, []wire.MQTTFormer{{MQTTSubscription: found.Subscriptions[0], Through: []wire.Commit{10}}}
 	r := resumedRig(t, false, found, 10, 20)
@@ -88,7 +83,6 @@ func TestAFilterWhoseUnsubscribeWasNotStoredRepeatsNothingThatALaterOneSent(t *t
 }
 
 func TestAnUnsubscribeThatWaitsForUnfinishedDeliveriesDiesWithItsLink(t *testing.T) {
-	needFormat(t, wire.Format6)
 	r := exactRig(t, wire.MQTTOutgoing{ID: 12, Commit: 11})
 	r.send(r.Unsubscribe(1, "own/#"))
 	r.Closed(r.now)

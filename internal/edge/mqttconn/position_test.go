@@ -13,7 +13,7 @@ func TestAConnectionThatWasCutOffDoesNotMakeADeletedPositionAgain(t *testing.T) 
 	for elsewhere, known := range map[bool]wire.Commit{false: 5, true: 1} {
 		for _, check := range []wire.Result{wire.SessionEnded, wire.OK} {
 			r := connectedRig(t, mqtt.V5, wire.MQTTSession{Present: true, Subscriptions: []wire.MQTTSubscription{{Filter: "own/old", Options: 1}}})
-			r.format, r.config.ReadsElsewhere = storyFormat, elsewhere // so the rig answers no check
+			r.manual, r.config.ReadsElsewhere = true, elsewhere // so the rig answers no check
 			r.positioned(wire.PositionOpen, 10)
 			open := r.positions[0]
 			if r.positions = nil; open.Made != known {
@@ -37,7 +37,7 @@ func TestAConnectionThatWasCutOffDoesNotDeleteAPositionThatWasMadeAnew(t *testin
 	for elsewhere, known := range map[bool]wire.Commit{false: 5, true: 1} {
 		for _, check := range []wire.Result{wire.SessionEnded, wire.OK} {
 			r := newRig(t, mqtt.V5)
-			r.format, r.config.ReadsElsewhere = storyFormat, elsewhere // so the rig answers no check
+			r.manual, r.config.ReadsElsewhere = true, elsewhere // so the rig answers no check
 			r.send(r.Connect("c", true, 0))
 			r.grant(wire.MQTTSession{Leftovers: []wire.MQTTSessionPosition{wire.MQTTSessionPositionOf(r.client, "own/old")}})
 			deletion := r.positions[0]

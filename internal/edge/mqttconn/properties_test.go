@@ -26,7 +26,7 @@ func describe(list mqtt.PropertyList) string {
 
 func TestPropertiesAreStoredAsHeadersAndComeBackAsTheyWere(t *testing.T) {
 	r := listeningRig(t, 1, 10)
-	r.format, r.now = wire.Format5, time.Second
+	r.manual, r.now = true, time.Second
 	client := r.With(mqtt.Field{ID: mqtt.PayloadFormat, Number: 1}).With(mqtt.Field{ID: mqtt.ContentType, Value: []byte("text/csv")}).
 		With(mqtt.Field{ID: mqtt.ResponseTopic, Value: []byte("own/reply")}).With(mqtt.Field{ID: mqtt.CorrelationData, Value: []byte{0, 0xff}}).
 		WithUser("a", "1").WithUser("", "").WithUser("a", "2")

@@ -20,6 +20,9 @@ const (
 	repeatSearch = 1024
 )
 
+// heldLimit bounds a session's held packet ids. It is the same in every format in which clients are served.
+var heldLimit = wire.MQTTHeldLimit(wire.OldestFormat)
+
 // inbox is what the client has published and released.
 type inbox struct {
 	waiting      []message // for a command, in the order that they came
@@ -212,13 +215,11 @@ func (c *Conn) messagesPutOff() bool {
 
 // blocks reports whether the release of a held id would make room for a message.
 func (c *Conn) blocks(id uint16) bool {
-	return (len(c.held) >= c.heldLimit() || !slices.Contains(c.unnamed, id)) && c.holds(id)
+	return (len(c.held) >= heldLimit || !slices.Contains(c.unnamed, id)) && c.holds(id)
 }
 
-func (c *Conn) heldLimit() int { return wire.MQTTHeldLimit(c.config.Format()) }
-
 // heldRoom returns how many ids may be held before this connection has to wait. Those that it has not named do not count against it.
-func (c *Conn) heldRoom() int { return min(wire.MaxMQTTHeld+len(c.unnamed), c.heldLimit()) }
+func (c *Conn) heldRoom() int { return min(wire.MaxMQTTHeld+len(c.unnamed), heldLimit) }
 
 func (c *Conn) waitsForAnID() bool {
 	return len(c.waiting) > 0 && c.waiting[0].heldID() != 0 && len(c.held) >= c.heldRoom()

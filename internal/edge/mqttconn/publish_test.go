@@ -22,7 +22,7 @@ func inheritingRig(t *testing.T, held int) *rig {
 		found.Held = append(found.Held, wire.MQTTHeld{ID: 100 + id, Checksum: sameChecksum})
 	}
 	r := newRig(t, mqtt.V5)
-	r.format = storyFormat
+	r.manual = true
 	r.send(r.Connect("c", true, 60))
 	r.grant(found)
 	r.expect("connack")
@@ -109,7 +109,7 @@ func TestAnEqualMessageUnderAHeldIDIsARepeatUnlessTheClientStartsClean(t *testin
 
 func TestAFullSessionRefusesAMessageAndForgetsNoID(t *testing.T) {
 	for version, want := range map[mqtt.Version]string{mqtt.V5: "pubrec 1 (97)", mqtt.V311: ""} {
-		r := inheritingRig(t, wire.MQTTHeldLimit(storyFormat))
+		r := inheritingRig(t, heldLimit)
 		r.writer.Version, r.Version = version, version
 		r.now = time.Minute
 		r.send(r.message(2, 1))
@@ -158,7 +158,7 @@ func TestAPublishAfterItsPubrelIsANewMessage(t *testing.T) {
 
 func TestATagTellsEqualMessagesUnderOneIDApart(t *testing.T) {
 	r := newRig(t, mqtt.V5)
-	r.format = wire.Format5
+	r.manual = true
 	r.send(r.Connect("c", true, 0))
 	r.grant(wire.MQTTSession{Held: []wire.MQTTHeld{{ID: 1, Checksum: wire.MQTTChecksum(sameChecksum, 7)}}})
 	tagged := func(id uint16, tag string) []byte {

@@ -91,7 +91,7 @@ func (c *Conn) sendRetained(group int) (finished bool) {
 			return s.recall == nil || s.lacksPage() && c.wakeAt(s.recall.usedAt+mergePatience)
 		}))
 		if r := s.recall; r != nil && s.lacksPage() && c.mayAsk(&r.query, true, true) {
-			r.page.Dated = c.groups.Count > 1 && c.config.ReadFormat() >= wire.Format6
+			r.page.Dated = c.groups.Count > 1
 			q := wire.MQTTRetainedQuery{ReadsAfter: s.sentThrough(), MaxBytes: wire.MaxMQTTRetained, Merges: r.page.Dated, Filter: s.Filter, After: r.page.Next}
 			if r.shared {
 				q.ReadsAfter = c.othersThrough(s)

@@ -67,20 +67,13 @@ func (c *Conn) reviewed(m *wire.Delivery, records []byte) {
 		c.dismiss(mqtt.Errorf(mqtt.Unavailable, "reading a command again was answered %v", m.Result))
 	default:
 		for _, o := range deliveries {
-			if o.unjudged && o.Commit <= m.Through {
-				c.judge(o, slices.ContainsFunc(permitted, func(r wire.Record) bool { return r.Commit == o.Commit }))
+			if !o.unjudged || o.Commit > m.Through {
+				continue
+			}
+			if o.unjudged = false; !slices.ContainsFunc(permitted, func(r wire.Record) bool { return r.Commit == o.Commit }) {
+				o.endsAt = 0
 			}
 		}
-	}
-}
-
-func (c *Conn) judge(o *outgoing, permitted bool) {
-	switch o.unjudged = false; {
-	case !permitted:
-		o.endsAt = 0
-	case !o.Received: // in format 5 its position now calls it delivered, so the PUBREL must follow
-		o.endsAt = Never
-		c.acknowledged(&mqtt.Packet{ID: o.ID})
 	}
 }
 

@@ -180,7 +180,7 @@ func TestAPositionIsToldItsFilterAndThatItsSubscriptionHasEnded(t *testing.T) {
 func TestAnIdleConnectionLearnsThatItHasBeenReplaced(t *testing.T) {
 	for _, missed := range []bool{false, true} {
 		r := listeningRig(t, 1, 10)
-		r.format, r.now = wire.Format5, time.Minute
+		r.manual, r.now = true, time.Minute
 		if r.send(mqttclient.Ping); r.submit != nil {
 			t.Fatal("a ping costs the log a command")
 		}

@@ -157,7 +157,7 @@ func (c *Conn) add(s *subscription) {
 
 // setOptions grants QoS 1 in place of 0 if the subscription has a position. Only a
 // PUBACK shows that a record has arrived, and the cluster may delete what a position has passed.
-// It does so in place of 2 if the session cannot store packet ids, or if another member may have to repeat a message.
+// It does so in place of 2 if another member may have to repeat a message.
 func (c *Conn) setOptions(s *subscription, wanted uint8) {
 	s.Options = wanted
 	if qos := wanted & mqtt.OptionQoS; qos == 0 && len(s.positions) > 0 || qos == 2 && s.isShare() {
@@ -257,10 +257,10 @@ func (c *Conn) addFilter(ch *change, i int) *mqtt.Error {
 }
 
 // readsParent reports whether a subscription to a filter such as a/# can read the prefix a. The prefix of a consumer's position never
-// changes, and that outlasts an UNSUBSCRIBE that a SUBSCRIBE follows at once. A gateway's can change from format 6 on.
+// changes, and that outlasts an UNSUBSCRIBE that a SUBSCRIBE follows at once. A gateway's can change.
 func (c *Conn) readsParent(filter string) bool {
 	parent, found := mqtt.Parent(mqtt.Unshared(filter))
-	return found && (!c.config.Gateway || c.config.ReadFormat() >= wire.Format6) && !slices.Contains(c.withoutParent, filter) &&
+	return found && !slices.Contains(c.withoutParent, filter) &&
 		!wire.IsAudit(parent+"/") && c.config.MayRead([]byte(parent))
 }
 

@@ -92,7 +92,7 @@ func TestASubackFitsTheClientsMaximumPacketSize(t *testing.T) {
 
 func markedRig(t *testing.T, persistent bool, found wire.MQTTSession) *rig {
 	r := newRig(t, mqtt.V5)
-	r.format, found.Marks = storyFormat, []wire.MQTTMark{{Filter: wire.MQTTFilterHash("own/#"), Commit: 7}}
+	r.manual, found.Marks = true, []wire.MQTTMark{{Filter: wire.MQTTFilterHash("own/#"), Commit: 7}}
 	r.send(r.Connect("c", persistent, 0))
 	r.grant(found)
 	return r

@@ -27,13 +27,10 @@ func (c *Conn) takeWill(will *mqtt.Packet) *mqtt.Error {
 			return mqtt.Errorf(mqtt.OverQuota, "a will of %d bytes, and the limit is %d", size, wire.MaxMQTTWill)
 		}
 		stored := wire.MQTTWill{Issued: c.config.Issued, Delay: will.WillDelay, Topic: m.Topic, Payload: m.Payload, Headers: m.Headers}
-		// The end of the session ends the delay too. From format 6 on the cluster sees to that, since a DISCONNECT can raise an expiry other than 0.
-		if c.expiry == 0 || c.config.Format() < wire.Format6 {
-			stored.Delay = min(stored.Delay, c.expiry)
+		if c.expiry == 0 { // the end of the session ends the delay too. The cluster sees to any other expiry, which a DISCONNECT can raise.
+			stored.Delay = 0
 		}
-		if c.config.Format() >= wire.Format6 {
-			stored.Anonymous, stored.Precedents = c.assigned != "", c.config.Precedents
-		}
+		stored.Anonymous, stored.Precedents = c.assigned != "", c.config.Precedents
 		for f := range will.List.All() {
 			if f.ID == mqtt.MessageExpiry {
 				stored.Lasts = max(1, uint64(f.Number)*1000)

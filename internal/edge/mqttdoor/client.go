@@ -98,7 +98,7 @@ func (c *client) abort(why *mqtt.Error) {
 	c.post(func(now time.Duration) { c.logic.Abort(now, why) })
 }
 
-// poke has the logic look at the time and the format.
+// poke has the logic look at the time.
 func (c *client) poke() { c.post(func(time.Duration) {}) }
 
 // Socket implements polled.Client.

@@ -72,28 +72,24 @@ func (h *home) learn(core *edge.Core, now time.Duration) {
 
 // A sighting is what was last seen of a group that clients write to.
 type sighting struct {
-	format       atomic.Uint32
+	heard        atomic.Bool
 	expiryOffset atomic.Int64 // its expiry clock less the door's, in milliseconds
 }
 
 func (h *home) sight(core *edge.Core, now time.Duration) {
 	seen := &h.seen[core.Group().Index]
 	seen.expiryOffset.Store(int64(core.Uplink.ExpiryClock(now)) - h.door.now().Milliseconds())
-	seen.format.Store(uint32(core.Uplink.Format()))
+	seen.heard.Store(core.Uplink.Format() != 0)
 }
-
-func (s *sighting) lastFormat() wire.Format { return wire.Format(s.format.Load()) }
 
 // ownGroup returns what was seen of the client's group. Just after a split that may be only the parent, from which the new group goes on.
 func (c *client) ownGroup() *sighting {
 	group, m := c.core().Group().Index, c.door.groups.Now().Map
-	for c.home.seen[group].lastFormat() == 0 && m.SplitOf(group) != nil {
+	for !c.home.seen[group].heard.Load() && m.SplitOf(group) != nil {
 		group = m.SplitOf(group).Parent
 	}
 	return &c.home.seen[group]
 }
-
-func (c *client) format() wire.Format { return c.ownGroup().lastFormat() }
 
 func (c *client) expiryClock(now time.Duration) uint64 {
 	return uint64(c.ownGroup().expiryOffset.Load() + now.Milliseconds())
@@ -229,7 +225,7 @@ func (d *Door) admit(conn *tls.Conn, socket *accept.Socket, since []wire.Commit)
 		Reads:    identity.Reads(),
 		MayWrite: func(topic []byte) bool { return c.core().MayWrite(&c.identity, topic) },
 		MayRead:  c.mayRead, IsCommand: c.isCommand,
-		Format: c.format, ReadFormat: d.homes[0].seen[0].lastFormat, ExpiryClock: c.expiryClock, Primaries: c.home.primaries.Load,
+		ExpiryClock: c.expiryClock, Primaries: c.home.primaries.Load,
 		ReadsFull: d.homes[0].full.Load, Waits: func(hash uint64) bool { return d.mustWait(identity.Name, hash) },
 	}
 	if readable := identity.Readable(); len(readable) > 0 {

@@ -129,9 +129,9 @@ func (l *mqttLink) admit(since wire.Commit) {
 	l.door.links = append(slices.DeleteFunc(l.door.links, func(other *mqttLink) bool { return other.done }), l)
 	config := mqttconn.Config{
 		Name: id.Name, Gateway: id.Role == edge.Gateway, IsCommand: core.IsCommand, Since: since, Lease: l.door.lease, Nonce: wire.Nonce{1}, Room: &mqttconn.Room{Uploads: new(upload.Room)},
-		MayWrite: func(topic []byte) bool { return core.MayWrite(id, topic) },
-		MayRead:  func(prefix []byte) bool { return core.MayRead(id, prefix) },
-		Format:   func() wire.Format { return l.edge.homeOf(id).Uplink.Format() }, ReadFormat: core.Uplink.Format, ReadsFull: core.Uplink.Full,
+		MayWrite:    func(topic []byte) bool { return core.MayWrite(id, topic) },
+		MayRead:     func(prefix []byte) bool { return core.MayRead(id, prefix) },
+		ReadsFull:   core.Uplink.Full,
 		ExpiryClock: func(now time.Duration) uint64 { return l.edge.homeOf(id).Uplink.ExpiryClock(now) },
 		Primaries:   func() uint64 { return l.door.primaries }, Waits: func(uint64) bool { return false },
 	}

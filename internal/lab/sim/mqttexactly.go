@@ -35,7 +35,7 @@ func (c *mqttClient) takeOnce(p *mqttclient.Packet, wr *write) {
 	case isRepeat && held != wr:
 		c.w.failf("%s takes record %d for a repeat of record %d", c.identity.Name, wr.commit, held.commit)
 	case isRepeat:
-		c.once.repeated[p.ID] = c.w.oracle.reference.Format() >= wire.Format6
+		c.once.repeated[p.ID] = true
 		c.w.count("mqtt: repeat at QoS 2 recognised", 1)
 	case !c.once.atRelease:
 		c.handToProgram(wr)

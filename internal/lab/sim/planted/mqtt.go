@@ -60,7 +60,7 @@ var mqttBugs = []bug{
 	{"mqtt: a message's expiry is not stored", "internal/edge/mqttconn/properties.go", "m.Expiry = max(1, ", "_ = max(1, "},
 	{"mqtt retained: the first is never replaced", "internal/replica/retained/retained.go", "if len(w.Payload) > 0 {", "if t.find(w.Topic) != nil {\n\t} else if len(w.Payload) > 0 {"},
 	{"mqtt QoS 2: a session forgets its deliveries", "internal/edge/mqttconn/connect.go", "\tc.inheritOutbox(&found.MQTTOutbox)\n", ""},
-	{"mqtt QoS 2: a position passes a record at its PUBREC", mqttExactly, "case c.persistent && !c.revisesOutbox():", "case c.persistent:"},
+	{"mqtt QoS 2: a position passes a record at its PUBREC", mqttExactly, "o.stage, o.Received, o.revision = received, true, c.revise()", "o.stage = received\no.Received = !c.persistent\nif c.persistent {\nc.acknowledged(p)\n}"},
 	{"mqtt QoS 2: an expired record gets its PUBREL", mqttExactly, "case c.now >= o.endsAt:", "case false:"},
 	{"mqtt QoS 2: a wider filter repeats records", mqttOverlap, "if r.Commit <= other.from && c.defersTo(s, other)", "if false && c.defersTo(s, other)"},
 	{"mqtt shared: a share goes to no member", "internal/replica/mqttsessions/shared.go", "for share := rank;", "for share := rank + members;"},

@@ -11,7 +11,7 @@ var unitBugs = map[bug][]string{
 		"edge/mqttconn", "TestRetainedMessagesComeBeforeAnyNewerRecord"),
 	{"mqtt shared: on a full disk a member at a live edge is taken for gone", "internal/replica/presence/rollcall.go", "[missedCalls-1]", "[0]"}: unitTest(
 		"lab/sim", "TestAMemberTakesOverFromOneWhoseEdgeDiesWhileTheDiskIsFull"),
-	{"mqtt QoS 2: the PUBREL does not wait for the session", mqttExactly, "o.Received && c.isStored(o.revision)", "o.Received"}: unitTest(
+	{"mqtt QoS 2: the PUBREL does not wait for the session", mqttExactly, "(!o.Received || c.isStored(o.revision))", "true"}: unitTest(
 		"edge/mqttconn", "TestAtQoS2EachPacketWaitsForTheSessionAndThePositionForThePubComp"),
 	{"orders: a checkpoint sees later stages", fatesTable, "if p.epoch != t.epoch {", "if false {"}: {
 		"./internal/replica/fates", "-run", "TestASnapshotDoesNotChange",
