@@ -1,7 +1,6 @@
 package mqttconn
 
 import (
-	"slices"
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/mqtt"
@@ -14,18 +13,17 @@ import (
 // repeatPatience is how long a client has to begin repeating its unfinished messages.
 const repeatPatience = 3 * time.Second
 
-// decidePresence runs before the CONNACK. allowed says that all the stored subscriptions go on.
-func (c *Conn) decidePresence(found *wire.MQTTSession, allowed bool) {
+// decidePresence returns what the CONNACK says. allowed says that all the stored subscriptions go on.
+func (c *Conn) decidePresence(found *wire.MQTTSession, allowed bool) (present bool) {
 	doubted, finishes := found.Doubted && c.config.Reads, len(found.Held) > 0 || found.Finishing
-	c.relist = (!allowed && len(found.Outgoing) == 0 || doubted) && !finishes
-	if (doubted || !allowed) && !c.relist {
+	if (!allowed && len(found.Outgoing) == 0 || doubted) && !finishes {
+		c.subscriber.startAfresh()
+		return false
+	}
+	if doubted || !allowed {
 		c.reopensAt = c.now + repeatPatience
 	}
-	for _, o := range c.outgoing {
-		if o.Received && c.relist { // a salvage may repeat a record, and must not lose it
-			o.Received, o.Repeated = false, true
-		}
-	}
+	return found.Present
 }
 
 // reopen closes such a connection at a moment when nothing is unfinished, so that the next can call the session absent.
@@ -33,11 +31,10 @@ func (c *Conn) reopen() {
 	if c.reopensAt == 0 || c.ending || !c.wakeAt(c.reopensAt) {
 		return
 	}
-	unfinished := len(c.held) + len(c.waiting) + len(c.releases) + len(c.changes) + len(c.inFlight)
-	if unfinished == 0 && c.command == nil && !c.midPacket() && !slices.ContainsFunc(c.outgoing, func(o *outgoing) bool { return o.stage != reserved }) {
+	if c.command == nil && !c.midPacket() && c.publisher.isIdle() && c.subscriber.isIdle() {
 		c.dismiss(mqtt.Errorf(mqtt.Unavailable, "a subscription may have been lost, so the client must connect again"))
 		// It hangs up once this is stored, and may say its last word only after the next CONNECT.
-		c.forgetDeliveries()
+		c.subscriber.forgetDeliveries()
 		c.begin(&wire.MQTTCommand{Reopens: true}, nil)
 		c.sendCommand()
 	}

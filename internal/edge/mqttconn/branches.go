@@ -9,7 +9,7 @@ import (
 )
 
 // A gateway reads only the first group, which has its commands. A consumer reads them all, so each of its subscriptions
-// has a branch for every other group. A branch is a subscription of its own in Conn.list, with its own reader and position,
+// has a branch for every other group. A branch is a subscription of its own in subscriber.list, with its own reader and position,
 // which the client and the session know nothing of. Records keep their order within a group, so no group waits for another.
 type branch struct {
 	group int
@@ -18,6 +18,9 @@ type branch struct {
 	// comes, or it would for ever hold the records of gateways that are now another group's.
 	splitAt wire.Commit
 }
+
+// readGroups is the groups that a connection reads, and how they have split.
+type readGroups struct{ wire.Groups }
 
 // A Position is an operation on a position in one group.
 type Position struct {
@@ -33,39 +36,41 @@ func (s *subscription) root() *subscription {
 }
 
 // family returns a subscription's trunk and all the branches of that, by group.
-func (c *Conn) family(s *subscription) []*subscription {
-	return slices.DeleteFunc(slices.Clone(c.list), func(other *subscription) bool { return other.root() != s.root() })
+func (l subscriptionList) family(s *subscription) []*subscription {
+	return slices.DeleteFunc(slices.Clone(l), func(other *subscription) bool { return other.root() != s.root() })
 }
 
 // elsewhere reports whether a subscription reads another group than the session's.
-func (c *Conn) elsewhere(s *subscription) bool { return c.config.ReadsElsewhere || s.group != 0 }
+func (sub *subscriber) elsewhere(s *subscription) bool {
+	return sub.config.ReadsElsewhere || s.group != 0
+}
 
 // addBranches follows the making of a subscription.
-func (c *Conn) addBranches(trunk *subscription) {
-	for group := 1; group < int(c.groups.Count); group++ {
-		s := c.newBranch(trunk, group)
-		c.expectRepeats(s)
+func (sub *subscriber) addBranches(trunk *subscription) {
+	for group := 1; group < int(sub.groups.Count); group++ {
+		s := sub.newBranch(trunk, group)
+		sub.expectRepeats(s)
 	}
-	c.noteSplits()
+	sub.noteSplits()
 }
 
 // newBranch adds a copy of a subscription for another group.
-func (c *Conn) newBranch(model *subscription, group int) *subscription {
+func (sub *subscriber) newBranch(model *subscription, group int) *subscription {
 	s := new(*model)
-	c.lastReader++
-	s.group, s.trunk, s.reader, s.unlisted = group, model.root(), c.lastReader, false
+	sub.lastReader++
+	s.group, s.trunk, s.reader, s.unlisted = group, model.root(), sub.lastReader, false
 	s.positions, s.unacknowledged = slices.Clone(s.positions), slices.Clone(s.unacknowledged)
 	if model.recall != nil { // the model sends the page that it has, and both groups go on from there
-		s.recall = &recall{page: wire.MQTTRetainedPage{Next: model.recall.page.Next}, whole: model.recall.whole, usedAt: c.now}
+		s.recall = &recall{page: wire.MQTTRetainedPage{Next: model.recall.page.Next}, whole: model.recall.whole, usedAt: sub.now}
 	}
-	c.list = append(c.list, s)
+	sub.list = append(sub.list, s)
 	return s
 }
 
-func (c *Conn) noteSplits() {
-	for group := c.groups.Roots(); group < int(c.groups.Count); group++ {
-		origin, _ := c.groups.Origin(group)
-		for _, s := range c.list {
+func (sub *subscriber) noteSplits() {
+	for group := sub.groups.Roots(); group < int(sub.groups.Count); group++ {
+		origin, _ := sub.groups.Origin(group)
+		for _, s := range sub.list {
 			if s.group == group || s.group == int(origin.Parent) {
 				s.splitAt = origin.At
 			}
@@ -73,32 +78,33 @@ func (c *Conn) noteSplits() {
 	}
 }
 
-// followSplits gives each subscription a branch for every group that a split has added.
-func (c *Conn) followSplits() {
-	if c.config.Groups == nil || c.config.Groups().Count() == int(c.groups.Count) {
-		return
+// followSplits gives each subscription a branch for every group that a split has added. It returns Effects.Groups.
+func (sub *subscriber) followSplits() (groups int) {
+	if sub.config.Groups == nil || sub.config.Groups().Count() == int(sub.groups.Count) {
+		return int(sub.groups.Count)
 	}
-	c.groups = c.config.Groups().ForReaders()
-	if len(c.highestSent) > 0 {
-		c.highestSent = cursor.Grow(c.highestSent, c.groups, func(sent wire.Commit, origin wire.Origin, _ int) wire.Commit { return min(sent, origin.At) })
+	sub.groups.Groups = sub.config.Groups().ForReaders()
+	if len(sub.highestSent) > 0 {
+		sub.highestSent = cursor.Grow(sub.highestSent, sub.groups.Groups, func(sent wire.Commit, origin wire.Origin, _ int) wire.Commit { return min(sent, origin.At) })
 	}
-	for _, s := range c.list {
+	for _, s := range sub.list {
 		if s.trunk == nil && !s.ended {
-			cursor.Grow(c.family(s), c.groups, c.heir)
+			cursor.Grow(sub.list.family(s), sub.groups.Groups, sub.heir)
 		}
 	}
-	c.noteSplits()
+	sub.noteSplits()
+	return int(sub.groups.Count)
 }
 
 // heir returns the branch for a group that has split from a subscription's. The edge has passed on no answer about a position
 // from after the split, so all that the subscription knows holds there too. A message that awaits its PUBACK holds up both positions.
-func (c *Conn) heir(parent *subscription, origin wire.Origin, group int) *subscription {
+func (sub *subscriber) heir(parent *subscription, origin wire.Origin, group int) *subscription {
 	parent.forgetUnsent() // some of them are now the new group's
 	parent.fetching = request{}
 	for i := range parent.positions {
 		parent.positions[i].request = request{}
 	}
-	s := c.newBranch(parent, group)
+	s := sub.newBranch(parent, group)
 	s.at.Place = cursor.Inherit(s.at.Place, origin)
 	numbers := []*wire.Commit{&s.settled, &s.claimed, &s.from, &s.accepted, &s.taken, &s.lastSent, &s.toldAfter, &s.gap.after, &s.end}
 	for i := range s.unacknowledged {
@@ -114,7 +120,7 @@ func (c *Conn) heir(parent *subscription, origin wire.Origin, group int) *subscr
 	if s.seeksEnd() && !s.isShare() { // its SUBSCRIBE may be on its way through the log already
 		s.beginAfter(origin.At)
 	}
-	for _, o := range c.outgoing {
+	for _, o := range sub.outgoing {
 		if o.Commit <= origin.At && slices.Contains(o.holders, parent) {
 			o.holders = append(o.holders, s)
 		}
@@ -127,12 +133,12 @@ func (s *subscription) holdsMovedRecords() bool {
 }
 
 // nameBranch names a branch's position, and reports false until it can.
-func (c *Conn) nameBranch(s *subscription) bool {
+func (g readGroups) nameBranch(s *subscription) bool {
 	own, trunk := &s.positions[0], s.trunk.positions
 	switch {
 	case len(trunk) == 0 || !trunk[0].opened:
 		return false
-	case c.groups.Writer(s.group, trunk[0].made) != 0 || own.notInherited:
+	case g.Writer(s.group, trunk[0].made) != 0 || own.notInherited:
 		own.name = wire.MQTTBranch(trunk[0].name, trunk[0].made)
 	}
 	return true
@@ -144,10 +150,10 @@ func (s *subscription) seeksEnd() bool {
 }
 
 // seekEnd asks for no records. The answer's head is not below any write that was acknowledged before it was asked.
-func (c *Conn) seekEnd(s *subscription) {
-	if s.fetching.id == 0 && c.wakeAt(s.fetching.at) {
-		m := wire.Fetch{ID: c.send(&s.fetching), Since: math.MaxInt64, Prefix: s.prefix}
-		c.out.Fetches = append(c.out.Fetches, Fetch{Reader: s.reader, Group: s.group, Fetch: m})
+func (sub *subscriber) seekEnd(s *subscription) {
+	if s.fetching.id == 0 && sub.wakeAt(s.fetching.at) {
+		m := wire.Fetch{ID: sub.send(&s.fetching), Since: math.MaxInt64, Prefix: s.prefix}
+		sub.out.Fetches = append(sub.out.Fetches, Fetch{Reader: s.reader, Group: s.group, Fetch: m})
 	}
 }
 

@@ -58,7 +58,7 @@ func (d *dashboard) expectAdvances(want ...wire.Commit) {
 
 func TestAPubAckFromBeforeASplitCountsInBothGroups(t *testing.T) {
 	d := newDashboard(t, 1)
-	d.sendWindow = 1
+	d.sub.sendWindow = 1
 	d.serve(0, 30, 20, 25)
 	id := d.got[0].ID
 	d.expect("publish own/a")
@@ -85,7 +85,7 @@ func TestAnIdleSubscriptionPassesASplit(t *testing.T) {
 
 func TestABusyGroupLeavesTheOthersATurn(t *testing.T) {
 	d := newDashboard(t, 2)
-	d.sendWindow = 1
+	d.sub.sendWindow = 1
 	d.serve(0, 30, 20, 21, 22)
 	d.serve(1, 30, 20, 21)
 	for _, topic := range []string{"a", "b", "a", "b", "a"} {

@@ -25,10 +25,14 @@ type checks struct {
 	checkStores             uint64        // the revision of the outbox that the last check had, or 0
 }
 
-func (c *Conn) askCheck() ticket {
+func (c *checks) askCheck() ticket {
 	c.wanted = c.submits + 1
 	return c.wanted
 }
+
+func (c *checks) checked(t ticket) bool { return t <= c.passed }
+
+func (c *checks) awaitsCheck() bool { return c.wanted > c.passed }
 
 // Summoned reports that the primary has named the connection in a wire.Summons: it has lost its session, or another client wants that.
 func (c *Conn) Summoned(now time.Duration) {
@@ -45,8 +49,6 @@ func (c *Conn) makeUpForSummons() {
 	}
 }
 
-func (c *Conn) checked(t ticket) bool { return t <= c.passed }
-
 func (c *Conn) stayInUse() {
 	if c.session != 0 && !c.ending && c.now >= c.passedAt+checkEvery {
 		c.passedAt = c.now
@@ -55,19 +57,19 @@ func (c *Conn) stayInUse() {
 	c.wakeAt(c.passedAt + checkEvery)
 }
 
-func (c *Conn) wantsCheck() bool { return c.wanted > c.passed && !c.ousted }
+func (c *Conn) wantsCheck() bool { return c.awaitsCheck() && !c.ousted }
 
 // outboxWantsCheck reports whether a check must store the outbox. A command could wait behind messages for which the disk has no room.
 func (c *Conn) outboxWantsCheck() bool {
-	return c.outboxLags() && !c.ending
+	return c.subscriber.outboxLags() && !c.ending
 }
 
 func (c *Conn) check() *wire.Submit {
-	part := wire.MQTTCommand{Checks: true, Client: c.client, Persistent: c.persistent || c.resumed, Marks: c.raiseMarks()}
+	part := wire.MQTTCommand{Checks: true, Client: c.client, Persistent: c.subscriber.needsSession(), Marks: c.subscriber.raiseMarks()}
 	// A full disk that has refused the outbox still answers a check without it, and a position may wait for that.
-	refused := !c.isStored(c.checkStores)
+	refused := !c.subscriber.isStored(c.checkStores)
 	if c.checkStores = 0; !refused || !c.wantsCheck() {
-		c.checkStores = c.outboxToStore(&part)
+		c.checkStores = c.subscriber.outboxToStore(&part)
 	}
 	return &wire.Submit{Session: c.session, MQTT: part.Append(nil)}
 }

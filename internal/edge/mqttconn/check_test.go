@@ -77,7 +77,7 @@ func TestMessagesThatAreDroppedAreNoted(t *testing.T) {
 
 func TestASessionReadsThoughAFullDiskCannotMakeItsPosition(t *testing.T) {
 	r := inheritingRig(t, 0)
-	r.resume([]wire.MQTTSubscription{{Filter: "own/#", Options: 1}})
+	r.sub.resume([]wire.MQTTSubscription{{Filter: "own/#", Options: 1}})
 	r.poll()
 	r.positioned(wire.PositionOpen, 10)
 	if len(r.fetches) > 0 {

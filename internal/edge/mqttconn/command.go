@@ -1,7 +1,6 @@
 package mqttconn
 
 import (
-	"slices"
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/mqtt"
@@ -14,10 +13,8 @@ type commands struct {
 	// writesAs is the session that they are of. Once the connection is ousted from the client's, it
 	// is 0, or the one that rejoin has got.
 	writesAs wire.SessionID
-	ousted   bool
 	number   uint64 // of the last
 	written  wire.RequestNum
-	saidLast bool // see lastWord
 
 	awaited *wire.Submit // the command's or a check, if one has been sent and not answered
 	sentAt  time.Duration
@@ -36,16 +33,21 @@ type command struct {
 	began    time.Duration
 }
 
+// hasMessagesPutOff reports whether the cluster has had no room for a command's messages. The command may be nil.
+func (cmd *command) hasMessagesPutOff() bool { return cmd != nil && cmd.putOff && len(cmd.Writes) > 0 }
+
+func (c *commands) commandUnderWay() *command { return c.command }
+
 // sendCommand sends the next command if that is due, or else a check if one is wanted.
 func (c *Conn) sendCommand() {
-	if c.ending && c.awaitsRelease() {
-		c.dropUnacknowledged() // no PUBREL will come, and messages at QoS 0 may be behind them
+	if c.ending && c.publisher.awaitsRelease() {
+		c.publisher.dropUnacknowledged() // no PUBREL will come, and messages at QoS 0 may be behind them
 	}
 	switch {
 	case c.command != nil:
 	case c.writesAs != 0:
 		c.nextCommand()
-	case c.ousted && len(c.waiting) > 0:
+	case c.ousted && c.publisher.hasWaiting():
 		c.rejoin()
 	}
 	switch cmd := c.command; {
@@ -59,7 +61,7 @@ func (c *Conn) sendCommand() {
 		c.abort(errUnanswered)
 	}
 	// A subscriber stays, since another edge would find the same full disk, and its records may be what frees that.
-	if c.messagesPutOff() && len(c.list) == 0 && c.wakeAt(c.command.began+answerPatience) {
+	if c.command.hasMessagesPutOff() && !c.subscriber.hasSubscriptions() && c.wakeAt(c.command.began+answerPatience) {
 		c.abort(errPutOff)
 	}
 }
@@ -75,15 +77,15 @@ func (c *Conn) submit(s *wire.Submit) {
 }
 
 func (c *Conn) nextCommand() {
-	part := wire.MQTTCommand{Swept: c.sweptAll(), Ends: c.saidLast && !c.persistent}
-	part.Released = c.takeReleases()
-	messages := c.takeMessages(part.Released)
-	changes, listed := c.changesToStore(&part), c.listToStore(&part)
+	part := wire.MQTTCommand{Swept: c.subscriber.sweptAll(), Ends: c.saidLast && !c.persistent}
+	part.Released = c.publisher.takeReleases()
+	messages := c.publisher.takeMessages(part.Released)
+	changes, listed := c.subscriber.changesToStore(&part), c.subscriber.listToStore(&part)
 	if len(part.Released) == 0 && len(messages) == 0 && changes == 0 && len(listed) == 0 && !part.Subscribes && !part.Swept {
 		return
 	}
 	if c.wantsCheck() || changes > 0 || part.Ends {
-		part.Marks = c.raiseMarks()
+		part.Marks = c.subscriber.raiseMarks()
 	}
 	c.begin(&part, messages)
 	c.command.changes, c.command.listed = changes, listed
@@ -92,7 +94,7 @@ func (c *Conn) nextCommand() {
 // begin makes a command.
 func (c *Conn) begin(part *wire.MQTTCommand, messages []message) {
 	cmd := &command{Submit: wire.Submit{Session: c.writesAs}, released: part.Released, messages: messages, swept: part.Swept, began: c.now}
-	cmd.stores = c.outboxToStore(part)
+	cmd.stores = c.subscriber.outboxToStore(part)
 	holds, tagged := false, false
 	for i := range messages {
 		if m := &messages[i]; m.refusal == nil {
@@ -113,7 +115,7 @@ func (c *Conn) begin(part *wire.MQTTCommand, messages []message) {
 	}
 	if len(cmd.Writes) > 0 {
 		cmd.First = c.written + 1
-		part.NoLocal = c.bridge || slices.ContainsFunc(c.list, (*subscription).noLocal)
+		part.NoLocal = c.bridge || c.subscriber.hasNoLocal()
 	}
 	c.number, c.written = c.number+1, c.written+wire.RequestNum(len(cmd.Writes))
 	part.Number = c.number
@@ -146,10 +148,10 @@ func (c *Conn) Answered(now time.Duration, a *wire.Answer) {
 			c.passed, c.passedAt = c.submits, now
 		}
 		if news := new(wire.MQTTSession); len(a.MQTT) > 0 && news.Decode(a.MQTT) == nil {
-			c.takeDeals(news.Subscriptions)
+			c.subscriber.takeDeals(news.Subscriptions)
 		}
 		if isCheck {
-			c.storedRevision = max(c.storedRevision, c.checkStores)
+			c.subscriber.outboxStored(c.checkStores)
 		} else {
 			c.committed(cmd, a)
 		}
@@ -161,41 +163,35 @@ func (c *Conn) committed(cmd *command, a *wire.Answer) {
 	if c.aborted == nil {
 		c.drainedBy = c.now + answerPatience
 	}
-	c.stored(cmd, a.Replies)
-	c.storedRevision = max(c.storedRevision, cmd.stores)
+	c.publisher.stored(cmd, a.Replies)
+	c.subscriber.outboxStored(cmd.stores)
 	var news wire.MQTTSession
 	if cmd.swept {
-		c.leftovers = leftovers{}
+		c.subscriber.forgetLeftovers()
 	}
 	if len(a.MQTT) > 0 && news.Decode(a.MQTT) == nil {
-		c.unswept = news.Leftovers // the list only grows, until a command says that it is swept
+		c.subscriber.setLeftovers(news.Leftovers)
 	}
 	if news.Wanted {
 		c.dismiss(errWanted)
 	}
-	for _, s := range cmd.listed {
-		s.unlisted = false
-		c.noteListed()
-	}
-	for range cmd.changes {
-		c.changeStored(a.Commit)
-	}
+	c.subscriber.listStored(cmd, a.Commit)
 }
 
 // oust gives up all that needs the client's session.
 func (c *Conn) oust() {
 	c.dismiss(mqtt.Errorf(mqtt.TakenOver, "another connection has taken this session, or the cluster has forgotten it"))
-	c.ousted, c.persistent, c.releases, c.leftovers = true, false, nil, leftovers{}
+	c.ousted, c.persistent = true, false
+	c.publisher.dropReleases()
+	c.subscriber.forgetLeftovers()
 }
 
 // takeBack has the messages of a command that lost its session wait for another, unless it ran.
 func (c *Conn) takeBack(ran bool) {
-	if cmd := c.command; cmd != nil && !ran {
-		c.waiting = slices.Concat(cmd.messages, c.waiting)
-		for i := range cmd.messages {
-			c.waitingBytes += cmd.messages[i].size()
-		}
+	var messages []message
+	if c.command != nil && !ran {
+		messages = c.command.messages
 	}
-	c.dropUnacknowledged()
-	c.command, c.writesAs, c.number, c.written, c.held, c.unnamed = nil, 0, 0, 0, nil, nil
+	c.publisher.takeBack(messages)
+	c.command, c.writesAs, c.number, c.written = nil, 0, 0, 0
 }

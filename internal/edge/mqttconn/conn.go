@@ -147,12 +147,13 @@ type Fetch struct {
 	MaxPacket int // the largest that the client takes, or 0
 }
 
-// A Conn is one connection.
+// A Conn is one connection. It reads the client's packets, holds the session, and puts one command at a time into the log.
+// Its publisher has what the client sends to the cluster, and its subscriber what the cluster sends to the client.
 type Conn struct {
-	config Config
-	now    time.Duration
-	out    Effects
-	writer mqtt.Writer
+	env
+	connState
+	publisher  publisher
+	subscriber subscriber
 
 	counted int           // bytes, in config.Room
 	heard   time.Duration // when the last packet came, or reading went on
@@ -164,20 +165,16 @@ type Conn struct {
 	watching
 	handOver
 	commands
-	inbox
-	inherited
-	subscriptions
-	outbox
 	checks
-	leftovers
-	abandonment
 	departure
-	review review
 }
 
 // New returns a connection whose TLS handshake has just ended.
 func New(now time.Duration, config Config) *Conn {
-	return &Conn{config: config, now: now, heard: now, greeting: greeting{began: now}}
+	c := &Conn{env: env{config: config, now: now}, heard: now, greeting: greeting{began: now}}
+	c.subscriber = subscriber{env: &c.env, conn: &c.connState, checks: &c.checks, owner: c}
+	c.publisher = publisher{env: &c.env, conn: &c.connState, owner: c, deliveries: &c.subscriber}
+	return c
 }
 
 // Client returns a hash of the client identifier, once the CONNECT has come.
@@ -189,7 +186,7 @@ func (c *Conn) Session() wire.SessionID { return c.session }
 // WantsBytes reports whether the host should read from the client. Once the connection
 // takes no more packets, what it reads is ignored.
 func (c *Conn) WantsBytes() bool {
-	return c.deaf || len(c.out.Write) < maxUnsent && c.changesHaveRoom() && c.inboxHasRoom()
+	return c.deaf || len(c.out.Write) < maxUnsent && c.subscriber.changesHaveRoom() && c.publisher.inboxHasRoom()
 }
 
 // Receive takes bytes from the client, and keeps none of them.
@@ -205,6 +202,35 @@ func (c *Conn) Receive(now time.Duration, data []byte) {
 	if err != nil {
 		c.end(err)
 	}
+}
+
+// Delivered takes the answer to one of Effects.Fetches, with its records in runs, and keeps none of it.
+func (c *Conn) Delivered(now time.Duration, m *wire.Delivery, records ...[]byte) {
+	c.now = now
+	c.subscriber.takeDelivery(m, records...)
+}
+
+// Positioned takes the answer to one of Effects.Positions.
+func (c *Conn) Positioned(now time.Duration, m *wire.Positioned) {
+	c.now = now
+	c.subscriber.takePositioned(m)
+}
+
+// Queried takes the answer to one of Effects.Queries, or nil if there was none, and the expiry clock of its group. It keeps none of the answer.
+func (c *Conn) Queried(now time.Duration, id uint64, a *wire.Answer, expiryClock uint64) {
+	c.now = now
+	c.subscriber.takeRetained(id, a, expiryClock)
+}
+
+// HasUnsent reports whether records that a reader was delivered have yet to be given to Effects.Write.
+func (c *Conn) HasUnsent(reader uint32) bool {
+	return c.subscriber.hasUnsent(reader)
+}
+
+// GiveBack forgets a reader's unsent records, since others need the memory. They wait for the client's
+// PUBACKs or for a check, and are read again once that wait is over.
+func (c *Conn) GiveBack(reader uint32) {
+	c.subscriber.giveBack(reader)
 }
 
 func (c *Conn) takePackets(data []byte) (rest []byte, err *mqtt.Error) {
@@ -241,20 +267,13 @@ func (c *Conn) takePacket(p *mqtt.Packet) *mqtt.Error {
 	case mqtt.Connect:
 		return c.connect(p)
 	case mqtt.Publish:
-		return c.publish(p)
+		return c.publisher.publish(p)
 	case mqtt.PubRel:
-		c.noteRelease(p.ID)
-		c.named(p.ID)
-		c.releases = append(c.releases, p.ID)
-	case mqtt.PubAck:
-		if c.outgoingWith(p.ID) == nil {
-			delete(c.inFlight, p.ID)
-			c.acknowledged(p)
-		}
-	case mqtt.PubRec, mqtt.PubComp:
-		c.takeReceipt(p)
+		c.publisher.takePubRel(p.ID)
+	case mqtt.PubAck, mqtt.PubRec, mqtt.PubComp:
+		c.subscriber.takeAcknowledgement(p)
 	case mqtt.Subscribe, mqtt.Unsubscribe:
-		return c.queueChange(p)
+		return c.subscriber.queueChange(p)
 	case mqtt.PingReq:
 		c.pings++
 		c.makeUpForSummons()
@@ -270,40 +289,20 @@ func (c *Conn) takePacket(p *mqtt.Packet) *mqtt.Error {
 	return nil
 }
 
-func (c *Conn) note(what string, why *mqtt.Error) {
-	c.out.Notes = append(c.out.Notes, Note{What: what, Why: why})
-}
-
-func (c *Conn) noteLoss(what string, why *mqtt.Error) {
-	c.out.Notes = append(c.out.Notes, Note{What: what, Why: why, Loss: true})
-}
-
-// wakeAt reports whether a time has come, and otherwise has the host call Poll then.
-func (c *Conn) wakeAt(at time.Duration) bool {
-	if at > c.now {
-		c.out.Wake = min(c.out.Wake, at)
-	}
-	return at <= c.now
-}
-
 // Poll returns what is due.
 func (c *Conn) Poll(now time.Duration) Effects {
 	c.now, c.out.Wake = now, Never
 	if c.done {
 		return Effects{Done: true, Wake: Never}
 	}
-	c.finishAtGoodbye()
-	c.followSplits()
-	c.out.Groups = int(c.groups.Count)
+	c.justLeft = c.subscriber.finishAtGoodbye(c.justLeft)
+	c.out.Groups = c.subscriber.followSplits()
 	c.watchClient()
 	c.probe()
 	if !c.ending || c.now < c.drainedBy {
-		c.changeSubscriptions()
-		c.runSubscriptions()
-		c.sweep()
-		c.deleteAbandoned()
+		c.subscriber.work()
 		c.stayInUse()
-		c.refuseAtLimit()
+		c.publisher.refuseAtLimit()
 		c.sendCommand()
 		c.reopen()
 	}
@@ -332,10 +331,10 @@ func (c *Conn) watchClient() {
 	case c.ending:
 	case c.session == 0 && c.wakeAt(c.began+connectPatience):
 		c.abort(mqtt.Errorf(mqtt.Unavailable, "no session was made in %v", connectPatience))
-	case c.session != 0 && c.closesToRefuse():
+	case c.session != 0 && c.publisher.closesToRefuse():
 		c.dismiss(nil)
 	case c.session != 0 && c.keepAlive > 0 && c.wakeAt(c.heard+c.keepAlive*3/2):
-		c.dropUnacknowledged()
+		c.publisher.dropUnacknowledged()
 		c.end(mqtt.Errorf(mqtt.Silent, "nothing came for one and a half times the keep-alive of %v", c.keepAlive))
 	}
 }
@@ -345,7 +344,7 @@ func (c *Conn) watchClient() {
 func (c *Conn) probe() {
 	every := min(cmp.Or(c.keepAlive/2, probeEvery), probeEvery)
 	switch {
-	case c.ending || c.WantsBytes() || !c.messagesPutOff():
+	case c.ending || c.WantsBytes() || !c.command.hasMessagesPutOff():
 		c.probed = c.now
 	case c.wakeAt(c.probed + every):
 		c.probed = c.now

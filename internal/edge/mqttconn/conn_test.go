@@ -18,6 +18,8 @@ import (
 // A rig is a connection whose requests the test answers.
 type rig struct {
 	*Conn
+	sub *subscriber
+	pub *publisher
 	mqttclient.Codec
 	t            testing.TB
 	now          time.Duration
@@ -51,6 +53,7 @@ func newRig(t testing.TB, version mqtt.Version) *rig {
 		Waits:       func(uint64) bool { return r.waits },
 		ExpiryClock: func(now time.Duration) uint64 { return rigClock + uint64(now.Milliseconds()) }, Primaries: func() uint64 { return r.primaries },
 	})
+	r.sub, r.pub = &r.subscriber, &r.publisher
 	r.config.ReadsFull = func() bool { return r.full }
 	return r
 }
@@ -504,7 +507,7 @@ func FuzzConnection(f *testing.F) {
 		}
 		r.Closed(r.now)
 		r.poll()
-		if settle(); !r.last.Done || len(r.held) > wire.MaxMQTTHeld || r.config.Room.taken() != 0 {
+		if settle(); !r.last.Done || len(r.pub.held) > wire.MaxMQTTHeld || r.config.Room.taken() != 0 {
 			t.Errorf("it ends with %+v, and %d bytes are still counted", r.last, r.config.Room.taken())
 		}
 	})

@@ -20,26 +20,18 @@ const receiveMaximum = 2 * wire.MaxMQTTHeld
 type greeting struct {
 	began        time.Duration
 	greeted      bool // the CONNECT has come
-	client       uint64
-	assigned     string // the client's identifier, if it gave none
-	label        string // the start of the client's identifier, for an operator
 	clean        bool
-	persistent   bool
 	expiry       uint32 // see wire.MQTTCommand.Expiry
 	keepAlive    time.Duration
-	bridge       bool
-	responseInfo string         // for the CONNACK
-	pings        int            // how many PINGRESPs are owed
-	reopensAt    time.Duration  // see reopen; 0 if there is no need
-	mayHoldOld   bool           // see refundEarlierSessions
-	spoke        bool           // a packet has come since the CONNACK
-	session      wire.SessionID // 0 until the cluster has granted it
+	responseInfo string        // for the CONNACK
+	pings        int           // how many PINGRESPs are owed
+	reopensAt    time.Duration // see reopen; 0 if there is no need
 }
 
 func (c *Conn) connect(p *mqtt.Packet) *mqtt.Error {
 	c.greeted, c.bridge, c.keepAlive = true, p.Bridge, time.Duration(p.KeepAlive)*time.Second
 	c.writer.MaxSize, c.writer.Terse = p.MaxPacketSize, p.Terse
-	c.receiveMaximum, c.sendWindow = int(p.ReceiveMaximum), int(min(cmp.Or(p.ReceiveMaximum, defaultSendWindow), maxSendWindow))
+	c.subscriber.setReceiveMaximum(p.ReceiveMaximum)
 	if p.AsksResponseInfo {
 		c.responseInfo = c.config.ResponsePrefix
 	}
@@ -123,24 +115,21 @@ func (c *Conn) connected(a *wire.Answer) {
 		c.abort(mqtt.Errorf(mqtt.Unavailable, "another connection of this client may be newer; connect again"))
 		return
 	}
-	c.writesAs, c.unswept = a.Session, found.Leftovers
+	c.writesAs = a.Session
+	c.subscriber.setLeftovers(found.Leftovers)
 	if c.ousted {
 		return
 	}
-	c.session, c.passedAt, c.refusedSome, c.out.Connected = a.Session, c.now, found.Refused, true
+	c.session, c.passedAt, c.out.Connected = a.Session, c.now, true
 	c.will = nil
 	c.heard = c.now // it may have waited for longer than its keep-alive
-	c.inherit(found.Held)
-	c.inheritOutbox(&found.MQTTOutbox)
-	c.extendFormer(found.Outgoing, found.Subscriptions)
-	c.mayHoldOld = !found.Present && found.Drawn != 0
-	c.marks, c.writers = found.Marks, found.Writers
-	c.decidePresence(&found, c.resume(inOrder(found.Subscriptions, found.Order)))
+	c.publisher.inherit(&found)
+	present := c.decidePresence(&found, c.subscriber.inherit(&found))
 	c.out.Write = c.writer.Welcome(c.out.Write, &mqtt.Welcome{
-		Present: found.Present && !c.relist, Persistent: c.persistent && (c.expiry == 0 || c.expiry == math.MaxUint32), Assigned: c.assigned,
+		Present: present, Persistent: c.persistent && (c.expiry == 0 || c.expiry == math.MaxUint32), Assigned: c.assigned,
 		ReceiveMaximum: receiveMaximum, MaxPacketSize: MaxPacket, AliasMaximum: maxAliases, ResponseInfo: c.responseInfo,
-		Shares: c.mayShare(),
+		Shares: c.subscriber.mayShare(),
 	})
-	c.refundInherited()
-	c.answerEarlyRepeats()
+	c.subscriber.refundInherited()
+	c.publisher.answerEarlyRepeats()
 }

@@ -100,98 +100,98 @@ type request struct {
 	ticket ticket        // which the next waits for
 }
 
-func (c *Conn) send(r *request) uint64 {
-	c.requests++
-	*r = request{id: c.requests, at: c.now}
+func (sub *subscriber) send(r *request) uint64 {
+	sub.requests++
+	*r = request{id: sub.requests, at: sub.now}
 	return r.id
 }
 
 // sendAll sends what the subscriptions and the queues have ready, and returns what sendInTurn does.
-func (c *Conn) sendAll() (first []wire.Commit) {
+func (sub *subscriber) sendAll() (first []wire.Commit) {
 	// Records may come before their SUBACK. They must if that is put off, since reading them may be what frees the disk.
-	putOff := len(c.list) > 0 && (c.command != nil && c.command.putOff || c.config.ReadsFull())
-	for again := len(c.list)+len(c.outgoing) > 0; again; {
-		for _, s := range c.list {
-			s.deferred = c.followsInherited(s)
+	cmd := sub.owner.commandUnderWay()
+	putOff := len(sub.list) > 0 && (cmd != nil && cmd.putOff || sub.config.ReadsFull())
+	for again := len(sub.list)+len(sub.outgoing) > 0; again; {
+		for _, s := range sub.list {
+			s.deferred = sub.followsInherited(s)
 			// A SUBACK that is long in coming must not let the other subscriptions' records pass this one's. Nor can a SUBACK come while awaitsStart holds up a change.
-			early := s.started && len(s.positions) > 0 && !s.granted && (c.owesUnlisted(s) || c.wakeAt(s.began+startPatience))
-			s.reading = (s.granted || putOff || s.putOff || early) && !s.ended && !c.ending && !s.deferred
+			early := s.started && len(s.positions) > 0 && !s.granted && (sub.owesUnlisted(s) || sub.wakeAt(s.began+startPatience))
+			s.reading = (s.granted || putOff || s.putOff || early) && !s.ended && !sub.conn.ending && !s.deferred
 			if s.isShare() {
-				c.keepShare(s)
+				sub.keepShare(s)
 			}
-			c.noteFormer(s)
+			sub.noteFormer(s)
 		}
-		first = c.sendInTurn()
-		again = c.sendReleases() || c.forgetDeliveries() || c.changeSubscriptions() ||
-			slices.ContainsFunc(c.list, func(s *subscription) bool { return s.deferred && !c.followsInherited(s) })
+		first = sub.sendInTurn()
+		again = sub.sendReleases() || sub.forgetDeliveries() || sub.changeSubscriptions() ||
+			slices.ContainsFunc(sub.list, func(s *subscription) bool { return s.deferred && !sub.followsInherited(s) })
 	}
 	return first
 }
 
-func (c *Conn) runSubscriptions() {
-	first := c.sendAll()
-	for _, s := range c.list {
+func (sub *subscriber) runSubscriptions() {
+	first := sub.sendAll()
+	for _, s := range sub.list {
 		if s.reading && s.started {
-			c.fetch(s, first[s.group])
-		} else if s.seeksEnd() && !c.ending {
-			c.seekEnd(s)
+			sub.fetch(s, first[s.group])
+		} else if s.seeksEnd() && !sub.conn.ending {
+			sub.seekEnd(s)
 		}
-		c.watchOverdue(s)
-		c.keepPositions(s)
+		sub.watchOverdue(s)
+		sub.keepPositions(s)
 	}
-	for i := slices.IndexFunc(c.list, c.isOver); i >= 0; i = slices.IndexFunc(c.list, c.isOver) {
-		c.list = slices.Delete(c.list, i, i+1)
+	for i := slices.IndexFunc(sub.list, sub.isOver); i >= 0; i = slices.IndexFunc(sub.list, sub.isOver) {
+		sub.list = slices.Delete(sub.list, i, i+1)
 	}
 }
 
 // isOver reports whether nothing needs a subscription any longer.
-func (c *Conn) isOver(s *subscription) bool {
-	return s.ended && len(s.unacknowledged) == 0 && !c.positionLags(s) && !c.hasSentAhead(s)
+func (sub *subscriber) isOver(s *subscription) bool {
+	return s.ended && len(s.unacknowledged) == 0 && !sub.positionLags(s) && !sub.hasSentAhead(s)
 }
 
 // fetch reads on. If another subscription's record waits for this one to pass its commit number, the read is answered at once.
-func (c *Conn) fetch(s *subscription, awaited wire.Commit) {
+func (sub *subscriber) fetch(s *subscription, awaited wire.Commit) {
 	if s.isShare() {
 		awaited = 0
 	}
-	due := max(c.mustPass(s), s.lastStandIn())
+	due := max(sub.mustPass(s), s.lastStandIn())
 	prompt := awaited > s.at.After+1 || due > s.at.After || s.repeatsThrough == noMark || s.holdsMovedRecords()
-	if len(s.records) > 0 || s.fetching.id != 0 && (s.prompt || !prompt) || !c.wakeAt(s.fetching.at) {
+	if len(s.records) > 0 || s.fetching.id != 0 && (s.prompt || !prompt) || !sub.wakeAt(s.fetching.at) {
 		return
 	}
-	room := c.sendRoom()
-	if s.gaveBack && (!c.checked(s.ticket) || room == 0 && s.Options&mqtt.OptionQoS > 0) {
+	room := sub.sendRoom()
+	if s.gaveBack && (!sub.checks.checked(s.ticket) || room == 0 && s.Options&mqtt.OptionQoS > 0) {
 		return
 	}
-	s.gaveBack = s.gaveBack && room <= c.sendWindow/2
+	s.gaveBack = s.gaveBack && room <= sub.sendWindow/2
 	size := uint32(consumerBytes)
-	if c.config.Gateway || s.gaveBack {
+	if sub.config.Gateway || s.gaveBack {
 		size = gatewayBytes
-	} else if s.behind && c.now-s.askedAt < quickAnswer {
+	} else if s.behind && sub.now-s.askedAt < quickAnswer {
 		size = backlogBytes
 	}
 	m := wire.Fetch{
-		ID: c.send(&s.fetching), MaxBytes: size, Wait: uint32(fetchWait.Milliseconds()),
-		Made: s.made, Prefix: s.prefix, Filter: c.narrowing(s),
+		ID: sub.send(&s.fetching), MaxBytes: size, Wait: uint32(fetchWait.Milliseconds()),
+		Made: s.made, Prefix: s.prefix, Filter: s.narrowing(),
 	}
 	s.at.Ask(&m)
 	if s.prompt = prompt; prompt {
 		m.Wait, m.AtLeast = 0, max(awaited, due)
 	}
-	c.out.Fetches = append(c.out.Fetches, Fetch{s.reader, s.group, m, int(c.writer.MaxSize)})
+	sub.out.Fetches = append(sub.out.Fetches, Fetch{s.reader, s.group, m, int(sub.writer.MaxSize)})
 }
 
-// Delivered takes the answer to one of Effects.Fetches, with its records in runs, and keeps none of it.
-func (c *Conn) Delivered(now time.Duration, m *wire.Delivery, records ...[]byte) {
-	if c.now = now; m.ID == c.review.request.id && !c.ending {
-		c.reviewed(m, slices.Concat(records...))
+func (sub *subscriber) takeDelivery(m *wire.Delivery, records ...[]byte) {
+	if m.ID == sub.review.request.id && !sub.conn.ending {
+		sub.reviewed(m, slices.Concat(records...))
 		return
 	}
-	i := slices.IndexFunc(c.list, func(s *subscription) bool { return s.fetching.id == m.ID })
-	if i < 0 || c.ending {
+	i := slices.IndexFunc(sub.list, func(s *subscription) bool { return s.fetching.id == m.ID })
+	if i < 0 || sub.conn.ending {
 		return
 	}
-	s := c.list[i]
+	s := sub.list[i]
 	s.askedAt, s.fetching = s.fetching.at, request{}
 	switch m.Result {
 	case wire.OK:
@@ -210,31 +210,31 @@ func (c *Conn) Delivered(now time.Duration, m *wire.Delivery, records ...[]byte)
 			s.repeatsThrough = min(s.repeatsThrough, m.Through)
 		}
 		if len(s.records) > 0 {
-			s.ticket = c.askCheck()
+			s.ticket = sub.checks.askCheck()
 		}
 		if m.Released {
-			c.out.Missed[missedGone]++
+			sub.out.Missed[missedGone]++
 			s.noteLost()
-			c.miss(s, "some of its records were gone before it had them")
+			sub.miss(s, "some of its records were gone before it had them")
 		}
-		c.makeUpForGaps(s)
+		sub.makeUpForGaps(s)
 		if (m.Released || s.holdsMovedRecords()) && len(s.records) == 0 {
 			s.taken = s.at.After
 		}
 	case wire.Truncated:
 		s.at.Skip() // so the next answer passes over what is gone, and says so
-		c.miss(s, "some of its records were gone before it had them")
+		sub.miss(s, "some of its records were gone before it had them")
 	case wire.RetryLater:
-		s.fetching.at = now + retryPause
-		if m.Elsewhere && !c.elsewhere(s) {
-			c.cutOff()
+		s.fetching.at = sub.now + retryPause
+		if m.Elsewhere && !sub.elsewhere(s) {
+			sub.cutOff()
 		}
 	default:
-		c.readRefused(s, m)
+		sub.readRefused(s, m)
 	}
 }
 
-func (c *Conn) readRefused(s *subscription, m *wire.Delivery) {
+func (sub *subscriber) readRefused(s *subscription, m *wire.Delivery) {
 	if m.Foreign && s.at.After == s.mark { // a restore or a salvage has lost that part of the log
 		s.at.Place, s.from, s.mark = m.Place(), m.Floor, noMark
 		return
@@ -243,18 +243,15 @@ func (c *Conn) readRefused(s *subscription, m *wire.Delivery) {
 	if m.Foreign {
 		reason = mqtt.Unavailable // the next connection starts from a position of the new history
 	}
-	c.dismiss(mqtt.Errorf(reason, "reading %q was answered %v", s.prefix, m.Result))
+	sub.owner.dismiss(mqtt.Errorf(reason, "reading %q was answered %v", s.prefix, m.Result))
 }
 
-// HasUnsent reports whether records that a reader was delivered have yet to be given to Effects.Write.
-func (c *Conn) HasUnsent(reader uint32) bool {
-	return slices.ContainsFunc(c.list, func(s *subscription) bool { return s.reader == reader && len(s.records) > 0 })
+func (sub *subscriber) hasUnsent(reader uint32) bool {
+	return slices.ContainsFunc(sub.list, func(s *subscription) bool { return s.reader == reader && len(s.records) > 0 })
 }
 
-// GiveBack forgets a reader's unsent records, since others need the memory. They wait for the client's
-// PUBACKs or for a check, and are read again once that wait is over.
-func (c *Conn) GiveBack(reader uint32) {
-	for _, s := range c.list {
+func (sub *subscriber) giveBack(reader uint32) {
+	for _, s := range sub.list {
 		if s.reader == reader && s.forgetUnsent() {
 			s.gaveBack = true
 		}
@@ -272,20 +269,20 @@ func (s *subscription) forgetUnsent() bool {
 }
 
 // cutOff sends the client away once the edge has been so for longer than a failover takes.
-func (c *Conn) cutOff() {
-	if c.cutOffUntil == 0 || c.now > c.cutOffUntil+cutOffGap {
-		c.cutOffFrom = c.now
+func (sub *subscriber) cutOff() {
+	if sub.cutOffUntil == 0 || sub.now > sub.cutOffUntil+cutOffGap {
+		sub.cutOffFrom = sub.now
 	}
-	c.cutOffUntil = c.now
-	if c.now >= c.cutOffFrom+answerPatience {
-		c.dismiss(mqtt.Errorf(mqtt.Unavailable, "this edge has been cut off from the cluster for %v", answerPatience))
+	sub.cutOffUntil = sub.now
+	if sub.now >= sub.cutOffFrom+answerPatience {
+		sub.owner.dismiss(mqtt.Errorf(mqtt.Unavailable, "this edge has been cut off from the cluster for %v", answerPatience))
 	}
 }
 
-func (c *Conn) miss(s *subscription, why string) {
+func (sub *subscriber) miss(s *subscription, why string) {
 	if s.hasMissed = true; s.gap.open {
 		return
 	}
-	c.noteLoss("a subscription has missed records", mqtt.Errorf(mqtt.Success, "%q goes on, though %s", s.Filter, why))
+	sub.noteLoss("a subscription has missed records", mqtt.Errorf(mqtt.Success, "%q goes on, though %s", s.Filter, why))
 	s.gap = gap{open: true, after: s.sentThrough()}
 }

@@ -126,7 +126,7 @@ func TestAGapHoldsNoRecordsOnAFullDisk(t *testing.T) {
 func TestANewSubscriptionReadsAFullDiskWhateverItsSubackWaitsFor(t *testing.T) {
 	r := connectedRig(t, mqtt.V5, wire.MQTTSession{})
 	r.manual, r.full = true, true
-	r.unswept = []wire.MQTTSessionPosition{wire.MQTTSessionPositionOf(r.client, "own/old")}
+	r.sub.unswept = []wire.MQTTSessionPosition{wire.MQTTSessionPositionOf(r.client, "own/old")}
 	r.poll()
 	r.Positioned(r.now, &wire.Positioned{ID: r.positions[0].ID, Result: wire.RetryLater})
 	r.positions = nil
@@ -197,7 +197,7 @@ func TestAPositionInAGroupThatIsDownDoesNotEndPublishing(t *testing.T) {
 // An edge drops a read whose id is not above the last.
 func TestTheIDsOfReadsDoNotWrap(t *testing.T) {
 	r := listeningRig(t, 1, 10)
-	r.requests = math.MaxUint32
+	r.sub.requests = math.MaxUint32
 	r.deliver(wire.Delivery{Result: wire.OK})
 	if r.fetches[1].ID <= r.fetches[0].ID {
 		t.Errorf("read %d follows read %d", r.fetches[1].ID, r.fetches[0].ID)

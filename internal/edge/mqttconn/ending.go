@@ -21,14 +21,11 @@ const (
 
 // departure is how far the connection's end has got.
 type departure struct {
-	ending    bool          // it delivers no more, and takes only messages at QoS 0
 	justLeft  bool          // its client's goodbye has ended it, and finishAtGoodbye has yet to decide
 	deaf      bool          // it takes no packets at all
 	farewell  *mqtt.Error   // why it ends, if the client is to be told
 	aborted   *mqtt.Error   // why it makes no more requests
-	endedAt   time.Duration // when it began to end
 	drainedBy time.Duration // when it gives up, unless more is stored by then
-	hungUp    bool
 	hungUpAt  time.Duration
 	done      bool
 }
@@ -38,7 +35,7 @@ type departure struct {
 func (c *Conn) Closed(now time.Duration) {
 	c.now, c.hungUp = now, true
 	if !c.ending {
-		c.dropUnacknowledged()
+		c.publisher.dropUnacknowledged()
 	}
 	c.end(nil)
 }
@@ -60,10 +57,9 @@ func (c *Conn) Abort(now time.Duration, why *mqtt.Error) {
 func (c *Conn) Storing() bool {
 	storing := c.command != nil && len(c.command.messages) > 0
 	if storing && c.command.putOff {
-		unconfirmed := func(m message) bool { return m.qos == 0 }
-		storing = slices.ContainsFunc(c.command.messages, unconfirmed) || slices.ContainsFunc(c.waiting, unconfirmed)
+		storing = c.publisher.unconfirmed() > 0
 	}
-	return !c.done && (storing || c.storingPositions())
+	return !c.done && (storing || c.subscriber.storingPositions())
 }
 
 func (c *Conn) abort(why *mqtt.Error) {
@@ -81,7 +77,7 @@ func (c *Conn) end(why *mqtt.Error) {
 // dismiss is end for a client that has done nothing wrong, and cannot know yet that it must stop sending.
 func (c *Conn) dismiss(why *mqtt.Error) {
 	if !c.ending {
-		c.dropUnacknowledged()
+		c.publisher.dropUnacknowledged()
 		c.beginToEnd(why)
 	}
 }
@@ -102,7 +98,7 @@ func (c *Conn) finish() {
 		return
 	}
 	late := c.wakeAt(c.drainedBy)
-	stored := c.saidLast || c.command == nil && !c.storingPositions() && (len(c.changes) == 0 || c.session == 0)
+	stored := c.saidLast || c.command == nil && !c.subscriber.storingPositions() && (!c.subscriber.hasChanges() || c.session == 0)
 	if !c.hungUp && (late || stored && !c.midPacket() || !c.deaf && c.wakeAt(c.endedAt+farewellPatience)) {
 		c.hungUp, c.hungUpAt, c.out.HangUp = true, c.now, true
 		c.sayFarewell()
@@ -112,26 +108,20 @@ func (c *Conn) finish() {
 	}
 	if last := c.lastWord(); !late && stored && c.deaf && c.writesAs != 0 && !c.saidLast && (last.Ends || last.Expiry != 0) {
 		c.saidLast = true
-		last.Marks, last.Goodbye = c.raiseMarks(), c.watched && c.goodbye
-		if c.changedAtEnd && c.persistent {
-			c.putList(&last)
-		}
+		last.Marks, last.Goodbye = c.subscriber.raiseMarks(), c.watched && c.goodbye
+		c.subscriber.putLastList(&last)
 		c.begin(&last, nil)
 		c.sendCommand()
 	}
-	if late || stored && c.deaf && c.command == nil && len(c.unswept) == 0 {
+	if late || stored && c.deaf && c.command == nil && !c.subscriber.hasLeftovers() {
 		c.noteDropped()
-		for len(c.list) > 0 {
-			c.stop(c.list[0])
-		}
-		if c.review.reader != 0 {
-			c.out.Stopped = append(c.out.Stopped, c.review.reader)
-		}
+		c.subscriber.stopReading()
 		c.dropPartial()
 		if c.watched {
 			c.out.Watched--
 		}
-		c.inbox, c.done, c.out.Done = inbox{}, true, true
+		c.publisher.dropAll()
+		c.done, c.out.Done = true, true
 	}
 }
 
@@ -145,14 +135,9 @@ func (c *Conn) lastWord() wire.MQTTCommand {
 
 // noteDropped tells of the messages at QoS 0 that the connection takes with it.
 func (c *Conn) noteDropped() {
-	left := c.waiting
-	if c.command != nil {
-		left = slices.Concat(c.command.messages, left)
-	}
-	left = slices.DeleteFunc(left, func(m message) bool { return m.qos > 0 })
-	if len(left) > 0 && c.session != 0 {
+	if left := c.publisher.unconfirmed(); left > 0 && c.session != 0 {
 		why := cmp.Or(c.aborted, mqtt.Errorf(mqtt.Unavailable, "the cluster has stored nothing for %v", answerPatience))
-		c.noteLoss("dropped messages at QoS 0", mqtt.Errorf(why.Reason, "%d had been read and are not known to be stored: %s", len(left), why.Text))
+		c.noteLoss("dropped messages at QoS 0", mqtt.Errorf(why.Reason, "%d had been read and are not known to be stored: %s", left, why.Text))
 	}
 }
 

@@ -158,7 +158,7 @@ func TestAProgramGetsTheRecordsOfSeveralFiltersInOrder(t *testing.T) {
 
 func TestNoPubRelPassesOneFromBeforeASplit(t *testing.T) {
 	d := newDashboard(t, 1)
-	d.list[0].Options = 2
+	d.sub.list[0].Options = 2
 	d.serve(0, 20, 20)
 	d.split()
 	d.serve(1, 101, 101)
@@ -185,7 +185,7 @@ func TestOnlyAPubCompOnTheConnectionOfItsPublishProvesADelivery(t *testing.T) {
 			r = resumedRig(t, true, r.kept, 10)
 			r.deliverTo(1, wire.Delivery{}, fleetCommand(11))
 		}
-		r.deliverTo(r.review.reader, wire.Delivery{}, fleetCommand(11))
+		r.deliverTo(r.sub.review.reader, wire.Delivery{}, fleetCommand(11))
 		r.expect("pubrel 12")
 		if r.send(r.Ack(nil, mqtt.PubComp, 12)); r.positions[0].Unhanded.Has(11) != reconnects {
 			t.Errorf("with a reconnection: %t, the advance is %+v", reconnects, r.positions[0])
@@ -206,7 +206,7 @@ func TestACommandThatHasEndedGetsNoPubRel(t *testing.T) {
 		"the same after its PUBREC":        func(r *rig) *rig { r.send(pubrec); return returns(r) },
 		"it is cancelled before its PUBREC": func(r *rig) *rig {
 			r.send(pubrec)
-			r.deliverTo(r.review.reader, wire.Delivery{}, noticeOf(fleetCommand(11)))
+			r.deliverTo(r.sub.review.reader, wire.Delivery{}, noticeOf(fleetCommand(11)))
 			return r
 		},
 	} {
@@ -275,7 +275,7 @@ func TestUnfinishedDeliveriesGoBeforeANewFiltersBacklog(t *testing.T) {
 
 func TestAGroupThatIsDownStopsNoOtherAtQoS2(t *testing.T) {
 	d := newDashboard(t, 2)
-	d.list[0].Options, d.list[1].Options, d.sendWindow = 2, 2, 1
+	d.sub.list[0].Options, d.sub.list[1].Options, d.sub.sendWindow = 2, 2, 1
 	d.deliverTo(2, wire.Delivery{}, records(10, 300, "own/b")...)
 	d.run(false)
 	d.positions = nil // the second group never answers
@@ -301,7 +301,7 @@ func TestADeliveryThatAnUnsubscribeAndAGoodbyeCutShortIsFinished(t *testing.T) {
 	r.commit()
 	r = resumedRig(t, false, r.kept)
 	r.expect("")
-	if r.deliverTo(r.review.reader, wire.Delivery{}, record(11, "own/a")); r.got[0].ID != 12 || len(r.run(true)) != 1 || len(r.kept.Outgoing) > 0 {
+	if r.deliverTo(r.sub.review.reader, wire.Delivery{}, record(11, "own/a")); r.got[0].ID != 12 || len(r.run(true)) != 1 || len(r.kept.Outgoing) > 0 {
 		t.Errorf("the session is left with %+v", r.kept.MQTTOutbox)
 	}
 }
@@ -344,8 +344,8 @@ func TestAnUnsubscribeWaitsForTheDeliveriesOfAFilterThatWasNeverStored(t *testin
 	r.expect("publish own/a")
 	r.send(r.Ack(nil, mqtt.PubRec, 12))
 	r.commit()
-	if r.expect("suback 1 (02), unsuback 2, pubrel 12"); len(r.former) != 1 || r.former[0].Through[0] != 11 {
-		t.Errorf("the session remembers %+v", r.former)
+	if r.expect("suback 1 (02), unsuback 2, pubrel 12"); len(r.sub.former) != 1 || r.sub.former[0].Through[0] != 11 {
+		t.Errorf("the session remembers %+v", r.sub.former)
 	}
 }
 
@@ -371,22 +371,22 @@ func TestACommandWhoseFilterEndsAfterItsPubRecIsStillJudged(t *testing.T) {
 		found.Revision, found.Outgoing = 1, []wire.MQTTOutgoing{{ID: 12, Commit: 11, Received: true, MayEnd: true}}
 		found.Former = []wire.MQTTFormer{{MQTTSubscription: wire.MQTTSubscription{Filter: "own/#", Options: 2}, Through: []wire.Commit{11}}}
 		r := resumedRig(t, true, found)
-		if r.review.reader == 0 {
+		if r.sub.review.reader == 0 {
 			t.Fatal("the command is not read again")
 		}
 		if !live {
-			r.deliverTo(r.review.reader, wire.Delivery{}, noticeOf(command))
+			r.deliverTo(r.sub.review.reader, wire.Delivery{}, noticeOf(command))
 			r.expect("")
 			continue
 		}
-		r.deliverTo(r.review.reader, wire.Delivery{}, command)
-		r.deliverTo(r.review.reader, wire.Delivery{}, command)
+		r.deliverTo(r.sub.review.reader, wire.Delivery{}, command)
+		r.deliverTo(r.sub.review.reader, wire.Delivery{}, command)
 		r.expect("pubrel 12")
 
 		r.send(r.Subscribe(1, 2, "own/#"))
 		r.open(10)
 		r.commit()
-		r.deliverTo(r.lastReader, wire.Delivery{}, command)
+		r.deliverTo(r.sub.lastReader, wire.Delivery{}, command)
 		if r.send(r.Ack(nil, mqtt.PubComp, 12)); len(r.positions) == 0 || !r.positions[0].Unhanded.Has(11) {
 			t.Errorf("a PUBCOMP without its PUBLISH proves nothing, but the advances are %+v", r.positions)
 		}

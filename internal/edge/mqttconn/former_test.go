@@ -11,11 +11,11 @@ import (
 
 // readAll answers the reads that are under way with some records, and returns what the program gets.
 func (r *rig) readAll(list ...wire.Record) (topics []string) {
-	for r.review.reader != 0 {
-		first := r.review.deliveries[0].Commit - list[0].Commit
-		r.deliverTo(r.review.reader, wire.Delivery{}, list[first])
+	for r.sub.review.reader != 0 {
+		first := r.sub.review.deliveries[0].Commit - list[0].Commit
+		r.deliverTo(r.sub.review.reader, wire.Delivery{}, list[first])
 	}
-	for _, s := range r.list {
+	for _, s := range r.sub.list {
 		if s.fetching.id != 0 {
 			r.deliverTo(s.reader, wire.Delivery{}, list...)
 		}
@@ -68,13 +68,13 @@ func TestAnEndedFilterDoesNotReachOverRecordsThatItHadOnlyGivenIDs(t *testing.T)
 	found := atQoS2("own/#", "own/last")
 	found.Subscriptions[1].Options = 1
 	r, last := resumedRig(t, false, found, 10, 10), record(14, "own/last")
-	r.sendWindow = 1
+	r.sub.sendWindow = 1
 	r.deliverTo(2, wire.Delivery{}, last)
 	r.deliverTo(1, wire.Delivery{}, append(records(10, 3, "own/a"), last)...)
 	r.send(r.Unsubscribe(1, "own/#"))
 	r.commit()
-	if r = resumedRig(t, false, r.kept, 10); r.former[0].Through[0] != 11 {
-		t.Errorf("a later filter would pass the records through %d, and only record 11 was sent", r.former[0].Through[0])
+	if r = resumedRig(t, false, r.kept, 10); r.sub.former[0].Through[0] != 11 {
+		t.Errorf("a later filter would pass the records through %d, and only record 11 was sent", r.sub.former[0].Through[0])
 	}
 }
 
@@ -82,14 +82,14 @@ func TestRecordsKeepTheirOrderIfAFilterIsReplacedBehindUnfinishedDeliveries(t *t
 	found, list := atQoS2("own/open", "own/close"), []wire.Record{record(11, "own/close"), record(12, "own/open"), record(13, "own/close")}
 	found.Revision, found.Outgoing = 1, []wire.MQTTOutgoing{{ID: 7, Commit: 11}}
 	r := resumedRig(t, false, found, 10, 10)
-	r.sendWindow = 0
+	r.sub.sendWindow = 0
 	r.deliverTo(1, wire.Delivery{Through: 13}, list[1])
 	r.deliverTo(2, wire.Delivery{}, list[0], list[2])
 	r.send(r.Subscribe(1, 2, "own/#"), r.Unsubscribe(2, "own/open"))
 	r.commit()
 	r.open(10)
 	r.commit()
-	r.sendWindow = defaultSendWindow
+	r.sub.sendWindow = defaultSendWindow
 	r.poll()
 	r.deliverTo(3, wire.Delivery{}, list...)
 	if got := strings.Join(r.run(true), " "); got != "own/close own/open own/close" {
@@ -131,7 +131,7 @@ func TestAFilterWhoseRenewalWasNeverStoredRepeatsNothingThatALaterOneHasBrought(
 		r.positions = opens[:1:1]
 		r.positioned(wire.PositionOpen, map[string]wire.Commit{"mqtt own/a": 10, "mqtt own/+": 11}[string(opens[0].Name)])
 	}
-	for _, s := range r.list {
+	for _, s := range r.sub.list {
 		r.deliverTo(s.reader, wire.Delivery{}, backlog[s.from-10:]...)
 	}
 	if got := r.run(true); len(got) != 1 {

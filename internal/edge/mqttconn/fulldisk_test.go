@@ -48,7 +48,7 @@ func TestAcknowledgementsAreReadBehindMessagesThatArePutOff(t *testing.T) {
 		t.Error("it takes memory that others need")
 	}
 	r.config.Room.used -= MaxShared / 2
-	r.send(r.Ack(nil, mqtt.PubAck, r.list[0].unacknowledged[0].id))
+	r.send(r.Ack(nil, mqtt.PubAck, r.sub.list[0].unacknowledged[0].id))
 	if r.positioned(wire.PositionAdvance, 11); r.WantsBytes() {
 		t.Error("it reads on though no PUBACK is owed")
 	}
@@ -58,7 +58,7 @@ func TestAcknowledgementsAreReadBehindMessagesThatArePutOff(t *testing.T) {
 func TestASubscriberThatLeavesWhileItsMessagesArePutOffIsLetGo(t *testing.T) {
 	r := backloggedRig(t)
 	r.keepAlive = 2 * time.Second
-	r.send(r.Ack(nil, mqtt.PubAck, r.list[0].unacknowledged[0].id))
+	r.send(r.Ack(nil, mqtt.PubAck, r.sub.list[0].unacknowledged[0].id))
 	r.positioned(wire.PositionAdvance, 11)
 	r.now += time.Second
 	r.poll()
@@ -143,7 +143,7 @@ func TestAFilterThatIsTakenUpAgainKeepsThePositionThatItHasOpened(t *testing.T) 
 func TestALeftoverPositionThatMustWaitHoldsUpNoOther(t *testing.T) {
 	r := connectedRig(t, mqtt.V5, wire.MQTTSession{})
 	idle, holder := wire.MQTTSessionPositionOf(r.client, "own/idle"), wire.MQTTSessionPositionOf(r.client, "own/busy")
-	r.manual, r.unswept = true, []wire.MQTTSessionPosition{idle, holder}
+	r.manual, r.sub.unswept = true, []wire.MQTTSessionPosition{idle, holder}
 	r.poll()
 	for _, step := range []struct {
 		position wire.MQTTSessionPosition
@@ -170,7 +170,7 @@ func TestALeftoverPositionThatMustWaitHoldsUpNoOther(t *testing.T) {
 func TestALeftoverThatMustWaitKeepsNoOtherFiltersPositionClosed(t *testing.T) {
 	for leftover, want := range map[string]bool{"own/idle": true, "own/#": false} {
 		r := connectedRig(t, mqtt.V5, wire.MQTTSession{})
-		r.manual, r.unswept = true, []wire.MQTTSessionPosition{wire.MQTTSessionPositionOf(r.client, leftover)}
+		r.manual, r.sub.unswept = true, []wire.MQTTSessionPosition{wire.MQTTSessionPositionOf(r.client, leftover)}
 		r.send(r.Subscribe(1, 1, "own/#"))
 		opened := false
 		for range 10 {

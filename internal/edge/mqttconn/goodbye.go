@@ -32,62 +32,62 @@ type goodbyes struct {
 	emptyReleases, emptyReceipts int
 }
 
-func (c *Conn) habitBit(s *subscription) uint64 {
+func (sub *subscriber) habitBit(s *subscription) uint64 {
 	hash := wire.MQTTFilterHash(s.Filter)
-	if c.assigned != "" {
+	if sub.conn.assigned != "" {
 		return 1 << (habitBits + hash%habitBits)
 	}
-	return 1 << ((hash + c.client) % habitBits)
+	return 1 << ((hash + sub.conn.client) % habitBits)
 }
 
 // trace runs just before a delivery's PUBREL is sent.
-func (c *Conn) trace(o *outgoing) {
-	if c.persistent || !c.config.Gateway || c.config.ReadAll == nil || o.sender == nil {
+func (sub *subscriber) trace(o *outgoing) {
+	if sub.conn.persistent || !sub.config.Gateway || sub.config.ReadAll == nil || o.sender == nil {
 		return
 	}
-	bit := c.habitBit(o.sender)
-	c.shown |= bit
-	if cmp.Or(c.habits, firstHabits)&bit != 0 && !c.isInUse(emptyID) {
-		c.releaseNothing()
-		o.tracer, c.out.Break = c.emptyReleases, len(c.out.Write)
+	bit := sub.habitBit(o.sender)
+	sub.shown |= bit
+	if cmp.Or(sub.habits, firstHabits)&bit != 0 && !sub.isInUse(emptyID) {
+		sub.releaseNothing()
+		o.tracer, sub.out.Break = sub.emptyReleases, len(sub.out.Write)
 	}
 }
 
-// finishAtGoodbye takes a goodbye in place of the next PUBCOMP, if that is shown to be right. It may have to wait for the socket's end.
-func (c *Conn) finishAtGoodbye() {
-	if !c.justLeft && !c.hungUp {
-		return
+// finishAtGoodbye takes the client's goodbye in place of the next PUBCOMP, if that is shown to be right. It reports whether it must wait
+// for the socket's end, and be called again. Without a goodbye, it only learns from how the socket has ended.
+func (sub *subscriber) finishAtGoodbye(justLeft bool) (waits bool) {
+	if !justLeft && !sub.conn.hungUp {
+		return false
 	}
-	i := slices.IndexFunc(c.outgoing, func(o *outgoing) bool { return o.stage == released })
-	c.justLeft = c.justLeft && i >= 0
-	c.learnHabit(c.justLeft)
-	if !c.justLeft {
-		return
+	i := slices.IndexFunc(sub.outgoing, func(o *outgoing) bool { return o.stage == released })
+	owed := justLeft && i >= 0
+	if sub.learnHabit(owed); !owed {
+		return false
 	}
-	o := c.outgoing[i]
-	answers := o.tracer != 0 && o.tracer <= c.emptyReceipts
-	c.justLeft = answers && !c.hungUp && !c.wakeAt(c.endedAt+farewellPatience)
-	if answers && c.hungUp && c.config.ReadAll() {
+	o := sub.outgoing[i]
+	answers := o.tracer != 0 && o.tracer <= sub.emptyReceipts
+	if answers && sub.conn.hungUp && sub.config.ReadAll() {
 		o.unproven = true
-		c.finishDelivery(o, &mqtt.Packet{ID: o.ID})
-		c.noteLoss("took a goodbye for a PUBCOMP", mqtt.Errorf(mqtt.Success, "record %d is not sent again, though behind a proxy its PUBREL may not have been read", o.Commit))
+		sub.finishDelivery(o, &mqtt.Packet{ID: o.ID})
+		sub.noteLoss("took a goodbye for a PUBCOMP", mqtt.Errorf(mqtt.Success, "record %d is not sent again, though behind a proxy its PUBREL may not have been read", o.Commit))
 	}
+	return answers && !sub.conn.hungUp && !sub.wakeAt(sub.conn.endedAt+farewellPatience)
 }
 
 // learnHabit notes, once, that the client has said goodbye while it owed a PUBCOMP, or that its library may have failed at a tracer.
-func (c *Conn) learnHabit(owed bool) {
-	before := cmp.Or(c.habits, firstHabits)
+func (sub *subscriber) learnHabit(owed bool) {
+	before := cmp.Or(sub.habits, firstHabits)
 	after := before
 	switch {
 	case owed:
-		after |= c.shown
-	case !c.goodbye && c.emptyReceipts == 0:
-		after &^= c.shown
+		after |= sub.shown
+	case !sub.conn.goodbye && sub.emptyReceipts == 0:
+		after &^= sub.shown
 	}
-	c.shown = 0
-	if after != before && !c.saidLast {
-		c.learnt = after
-		c.revision++
-		c.askCheck() // a full disk may store that, and not the last word
+	sub.shown = 0
+	if after != before && !sub.conn.saidLast {
+		sub.learnt = after
+		sub.revision++
+		sub.checks.askCheck() // a full disk may store that, and not the last word
 	}
 }

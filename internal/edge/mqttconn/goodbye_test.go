@@ -41,7 +41,7 @@ func TestAGoodbyeThatCrossesAPubRelInAProxyLosesNothing(t *testing.T) {
 			if r.leave() {
 				t.Errorf("at visit %d of client %q the position passes the command", visit, client)
 			}
-			habits = max(habits, r.learnt)
+			habits = max(habits, r.sub.learnt)
 		}
 	}
 }
@@ -50,18 +50,18 @@ func TestOnlyAClientThatLeavesBeforeItsPubCompsGoesOnGettingTracers(t *testing.T
 	first := releasedRig(t, "c", 0)
 	first.expect("pubrel 12")
 	first.leave()
-	for client, habits := range map[string]uint64{"c": first.learnt, "": 0} {
+	for client, habits := range map[string]uint64{"c": first.sub.learnt, "": 0} {
 		r := releasedRig(t, client, habits)
 		if r.expect("pubrel 32768, pubrel 12"); r.last.Break != len(r.last.Write)/2 {
 			t.Errorf("a TLS record begins at %d", r.last.Break)
 		}
-		if !r.leave(emptyID) || r.learnt != 0 {
-			t.Errorf("the goodbye of client %q does not count, or changes its habits to %x", client, r.learnt)
+		if !r.leave(emptyID) || r.sub.learnt != 0 {
+			t.Errorf("the goodbye of client %q does not count, or changes its habits to %x", client, r.sub.learnt)
 		}
 		r = releasedRig(t, client, habits)
 		r.Closed(r.now) // its library fails at the tracer
 		r.poll()
-		releasedRig(t, client, r.learnt).expect("pubrel 12")
+		releasedRig(t, client, r.sub.learnt).expect("pubrel 12")
 	}
 }
 
@@ -71,7 +71,7 @@ func TestAGoodbyeFinishesOnlyADeliveryWhosePubRelItAnswers(t *testing.T) {
 		want            wire.Commit
 	}{"it answers the first": {true, false, 11}, "it leaves that unread": {false, false, 0}, "it follows the first's PUBCOMP": {true, true, 11}} {
 		r := listeningRig(t, 2, 10)
-		r.habits, r.config.ReadAll = r.habitBit(r.list[0]), func() bool { return c.read }
+		r.sub.habits, r.config.ReadAll = r.sub.habitBit(r.sub.list[0]), func() bool { return c.read }
 		r.deliver(wire.Delivery{Result: wire.OK}, "own/a", "own/b")
 		r.send(r.Ack(nil, mqtt.PubRec, 12))
 		if r.send(r.Ack(nil, mqtt.PubComp, emptyID)); c.completes {
@@ -87,7 +87,7 @@ func TestAGoodbyeFinishesOnlyADeliveryWhosePubRelItAnswers(t *testing.T) {
 func TestAnOrdinaryVisitDoesNotEndAClientsTracers(t *testing.T) {
 	r := releasedRig(t, "", 0)
 	r.leave(emptyID, 12)
-	if !releasedRig(t, "", r.learnt).leave(emptyID) {
+	if !releasedRig(t, "", r.sub.learnt).leave(emptyID) {
 		t.Error("a program that leaves only at some commands runs each of those twice")
 	}
 }
@@ -95,10 +95,10 @@ func TestAnOrdinaryVisitDoesNotEndAClientsTracers(t *testing.T) {
 // Behind a proxy, a client that leaves between a tracer and its PUBREL sends the same packets as Paho's subscribe.simple, which has read both.
 func TestAGoodbyeInPlaceOfAPubCompProvesNoDelivery(t *testing.T) {
 	r := listeningRig(t, 2, 10)
-	r.habits, r.config.ReadAll = r.habitBit(r.list[0]), func() bool { return true }
+	r.sub.habits, r.config.ReadAll = r.sub.habitBit(r.sub.list[0]), func() bool { return true }
 	r.deliverTo(1, wire.Delivery{}, fleetCommand(11))
 	r.send(r.Ack(nil, mqtt.PubRec, 12))
-	r.deliverTo(r.review.reader, wire.Delivery{}, fleetCommand(11))
+	r.deliverTo(r.sub.review.reader, wire.Delivery{}, fleetCommand(11))
 	if !r.leave(emptyID) || !r.positions[0].Unhanded.Has(11) || !r.notes[len(r.notes)-1].Loss {
 		t.Errorf("the advances are %+v, and the edge logs %+v", r.positions, r.notes)
 	}

@@ -44,7 +44,7 @@ func (c *Conn) holdsConnect() bool {
 
 // awaitHandOver follows a CONNECT that the cluster has put off for another connection.
 func (c *Conn) awaitHandOver(ran wire.RequestNum, long bool) {
-	if c.hungUp && len(c.waiting) == 0 {
+	if c.hungUp && !c.publisher.hasWaiting() {
 		return // its client has given up, and would find it in the way of the next try
 	}
 	if ran != c.earlierRan {

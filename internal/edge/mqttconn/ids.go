@@ -38,69 +38,69 @@ const (
 // newID returns the packet id for a record at QoS 1. It depends only on the record and the copy, so a message that comes again
 // has the id that it had, and a PUBACK from before a reconnection means the same record. If a recent message had that id,
 // whose PUBACK may yet come twice, the record gets one from the upper half, which is used for nothing else.
-func (c *Conn) newID(s *subscription, commit wire.Commit) uint16 {
+func (sub *subscriber) newID(s *subscription, commit wire.Commit) uint16 {
 	const half = 1 << 15
-	commit += wire.Commit(c.groups.Writer(s.group, commit))*groupStride + wire.Commit(s.copyMark())
+	commit += wire.Commit(sub.groups.Writer(s.group, commit))*groupStride + wire.Commit(s.copyMark())
 	id := uint16(1 + commit%(half-1))
-	for seed := uint64(commit); id == emptyID || c.recentIDs.has(id) || c.isInUse(id); seed++ {
+	for seed := uint64(commit); id == emptyID || sub.recentIDs.has(id) || sub.isInUse(id); seed++ {
 		id = half | uint16(xxh3.HashSeed(nil, seed))
 	}
-	c.recentIDs.add(id, !c.config.Gateway)
+	sub.recentIDs.add(id, !sub.config.Gateway)
 	return id
 }
 
-func (c *Conn) isInUse(id uint16) bool {
-	_, inFlight := c.inFlight[id]
-	return inFlight || c.outgoingWith(id) != nil || slices.Contains(c.withheld.ids, id)
+func (sub *subscriber) isInUse(id uint16) bool {
+	_, inFlight := sub.inFlight[id]
+	return inFlight || sub.outgoing.withID(id) != nil || slices.Contains(sub.withheld.ids, id)
 }
 
 // takeID returns the packet id for a record at QoS 2. It must not be sent before the outbox is stored.
-func (c *Conn) takeID(commit wire.Commit) uint16 {
-	i := slices.IndexFunc(c.spareIDs, func(id uint16) bool { return !c.isInUse(id) }) // by a message at QoS 1
+func (sub *subscriber) takeID(commit wire.Commit) uint16 {
+	i := slices.IndexFunc(sub.spareIDs, func(id uint16) bool { return !sub.isInUse(id) }) // by a message at QoS 1
 	if i < 0 {
-		return c.drawID(commit)
+		return sub.drawID(commit)
 	}
-	id := c.spareIDs[i]
-	c.spareIDs = slices.Delete(c.spareIDs, i, i+1)
+	id := sub.spareIDs[i]
+	sub.spareIDs = slices.Delete(sub.spareIDs, i, i+1)
 	return id
 }
 
 // drawID returns the id that has gone unused for longest.
 // A new count starts at a varying place above the ids that format 5 used, since the client may hold messages from then, or from a session that the cluster has forgotten.
-func (c *Conn) drawID(start wire.Commit) uint16 {
-	c.drawn = cmp.Or(c.drawn, emptyID+uint64(start%(emptyID/2)))
-	c.revision++ // a clean session stores this change too
+func (sub *subscriber) drawID(start wire.Commit) uint16 {
+	sub.drawn = cmp.Or(sub.drawn, emptyID+uint64(start%(emptyID/2)))
+	sub.revision++ // a clean session stores this change too
 	for {
-		id := uint16(1 + c.drawn%math.MaxUint16)
-		c.drawn++
-		if id != emptyID && !c.isInUse(id) && !slices.Contains(c.spareIDs, id) {
+		id := uint16(1 + sub.drawn%math.MaxUint16)
+		sub.drawn++
+		if id != emptyID && !sub.isInUse(id) && !slices.Contains(sub.spareIDs, id) {
 			return id
 		}
 	}
 }
 
 // drawAhead gives a consumer's clean session one id with its SUBSCRIBE, since a full disk would not store one later.
-func (c *Conn) drawAhead() {
-	if !c.persistent && !c.config.Gateway && c.revision == 0 {
-		c.spareIDs = append(c.spareIDs, c.drawID(wire.Commit(c.session)))
+func (sub *subscriber) drawAhead() {
+	if !sub.conn.persistent && !sub.config.Gateway && sub.revision == 0 {
+		sub.spareIDs = append(sub.spareIDs, sub.drawID(wire.Commit(sub.conn.session)))
 	}
 }
 
 // returnID follows the end of a delivery.
-func (c *Conn) returnID(o *outgoing) {
-	c.repeated = c.repeated || o.Repeated
-	if !o.Repeated && !o.AnyCopy && c.drawn != 0 && len(c.spareIDs) < wire.MaxMQTTOutgoing && !slices.Contains(c.withheld.ids, o.ID) {
-		c.spareIDs = append(c.spareIDs, o.ID)
+func (sub *subscriber) returnID(o *outgoing) {
+	sub.repeated = sub.repeated || o.Repeated
+	if !o.Repeated && !o.AnyCopy && sub.drawn != 0 && len(sub.spareIDs) < wire.MaxMQTTOutgoing && !slices.Contains(sub.withheld.ids, o.ID) {
+		sub.spareIDs = append(sub.spareIDs, o.ID)
 	}
 }
 
-func (c *Conn) withholdID(id uint16) {
-	c.withheld = withheldIDs{wire.AddMQTTWithheld(c.withheld.ids, id), len(c.newlyWithheld()) + 1, c.revise()}
+func (sub *subscriber) withholdID(id uint16) {
+	sub.withheld = withheldIDs{wire.AddMQTTWithheld(sub.withheld.ids, id), len(sub.newlyWithheld()) + 1, sub.revise()}
 }
 
-func (c *Conn) newlyWithheld() []uint16 {
-	if c.isStored(c.withheld.revision) {
+func (sub *subscriber) newlyWithheld() []uint16 {
+	if sub.isStored(sub.withheld.revision) {
 		return nil
 	}
-	return c.withheld.ids[max(0, len(c.withheld.ids)-c.withheld.added):]
+	return sub.withheld.ids[max(0, len(sub.withheld.ids)-sub.withheld.added):]
 }

@@ -68,7 +68,7 @@ func TestACleanStartAvoidsTheIDsOfUnreleasedMessages(t *testing.T) {
 	session := r.kept
 	session.End()
 	r = listeningRig(t, 2, 11)
-	r.inheritOutbox(&session.MQTTOutbox)
+	r.sub.inheritOutbox(&session.MQTTOutbox)
 	list, want := numbered(11, 1<<16)
 	r.deliverTo(1, wire.Delivery{}, list...)
 	if client.take(r, true); !slices.Equal(client.got, want) {
@@ -81,8 +81,8 @@ func TestACleanStartAvoidsTheIDsOfUnreleasedMessages(t *testing.T) {
 
 func TestAPacketIDThatWasGivenUpIsUsedAgainOnlyAfterAllOthers(t *testing.T) {
 	r := exactRig(t)
-	givenUp, others := r.drawID(0), 0
-	for r.drawID(0) != givenUp {
+	givenUp, others := r.sub.drawID(0), 0
+	for r.sub.drawID(0) != givenUp {
 		others++
 	}
 	if others != math.MaxUint16-2 { // all but that one and emptyID

@@ -16,48 +16,48 @@ type inherited struct {
 	reused  []uint16 // being released because the client has used them for other messages, so no PUBCOMP is owed
 }
 
-func (c *Conn) inherit(held []wire.MQTTHeld) {
-	c.held = held
-	for _, h := range held {
-		checksum, sent := c.unstored[h.ID]
+func (pub *publisher) inherit(found *wire.MQTTSession) {
+	pub.held, pub.refusedSome = found.Held, found.Refused
+	for _, h := range found.Held {
+		checksum, sent := pub.unstored[h.ID]
 		switch {
-		case slices.Contains(c.releases, h.ID):
+		case slices.Contains(pub.releases, h.ID):
 		case !sent:
-			c.unnamed = append(c.unnamed, h.ID)
+			pub.unnamed = append(pub.unnamed, h.ID)
 		case checksum != h.Checksum:
-			c.reuse(h.ID)
+			pub.reuse(h.ID)
 		}
 	}
 }
 
 // reuse releases an id that the client has forgotten, as it shows by using the id for another message.
-func (c *Conn) reuse(id uint16) {
-	c.releases, c.reused = append(c.releases, id), append(c.reused, id)
+func (pub *publisher) reuse(id uint16) {
+	pub.releases, pub.reused = append(pub.releases, id), append(pub.reused, id)
 }
 
-func (c *Conn) named(id uint16) {
-	c.unnamed = slices.DeleteFunc(c.unnamed, func(other uint16) bool { return other == id })
+func (pub *publisher) named(id uint16) {
+	pub.unnamed = slices.DeleteFunc(pub.unnamed, func(other uint16) bool { return other == id })
 }
 
 // wasReused reports, once, that a release was not the client's.
-func (c *Conn) wasReused(id uint16) bool {
-	i := slices.Index(c.reused, id)
+func (pub *publisher) wasReused(id uint16) bool {
+	i := slices.Index(pub.reused, id)
 	if i >= 0 {
-		c.reused = slices.Delete(c.reused, i, i+1)
+		pub.reused = slices.Delete(pub.reused, i, i+1)
 	}
 	return i >= 0
 }
 
 // refuseAtLimit refuses the waiting messages at QoS 2 if only ids of earlier connections fill the session.
-func (c *Conn) refuseAtLimit() {
-	if c.ending || len(c.unnamed) < heldLimit || !c.awaitsRelease() {
+func (pub *publisher) refuseAtLimit() {
+	if pub.conn.ending || len(pub.unnamed) < heldLimit || !pub.awaitsRelease() {
 		return
 	}
-	why := mqtt.Errorf(mqtt.OverQuota, "the session of client %q holds %d packet ids that it has never released; connect it once with a clean start", c.label, len(c.unnamed))
-	for i := range c.waiting {
-		if m := &c.waiting[i]; m.heldID() != 0 {
-			delete(c.unstored, m.id)
-			c.refuseMessage(m, m.Topic, why)
+	why := mqtt.Errorf(mqtt.OverQuota, "the session of client %q holds %d packet ids that it has never released; connect it once with a clean start", pub.conn.label, len(pub.unnamed))
+	for i := range pub.waiting {
+		if m := &pub.waiting[i]; m.heldID() != 0 {
+			delete(pub.unstored, m.id)
+			pub.refuseMessage(m, m.Topic, why)
 		}
 	}
 }

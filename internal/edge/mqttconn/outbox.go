@@ -13,7 +13,7 @@ import (
 
 type outbox struct {
 	// outgoing is the deliveries at QoS 2. Those of one group that have begun are its queue, in the order in which the client's program must get them.
-	outgoing []*outgoing
+	outgoing outgoingList
 	former   []wire.MQTTFormer
 	packetIDs
 	goodbyes
@@ -22,6 +22,8 @@ type outbox struct {
 	revision, storedRevision uint64
 	formerRevision           uint64 // at which former last changed
 }
+
+type outgoingList []*outgoing
 
 // An outgoing is one delivery at QoS 2.
 type outgoing struct {
@@ -54,57 +56,57 @@ const (
 	finished               // it only waits for its holders
 )
 
-func (c *Conn) inheritOutbox(found *wire.MQTTOutbox) {
-	c.outbox = outbox{
+func (sub *subscriber) inheritOutbox(found *wire.MQTTOutbox) {
+	sub.outbox = outbox{
 		packetIDs: packetIDs{found.Drawn, found.Spare, found.Repeated, withheldIDs{ids: found.Withheld}}, former: found.Former,
 		revision: found.Revision, storedRevision: found.Revision,
 		goodbyes: goodbyes{habits: found.Habits},
 	}
 	for _, stored := range found.Outgoing {
 		stored.Repeated = stored.Repeated || !stored.Received
-		c.outgoing = append(c.outgoing, &outgoing{MQTTOutgoing: stored, group: int(stored.Group), wasUnlisted: stored.Unlisted})
+		sub.outgoing = append(sub.outgoing, &outgoing{MQTTOutgoing: stored, group: int(stored.Group), wasUnlisted: stored.Unlisted})
 	}
-	slices.SortStableFunc(c.outgoing, func(a, b *outgoing) int { return cmp.Compare(a.Commit, b.Commit) })
+	slices.SortStableFunc(sub.outgoing, func(a, b *outgoing) int { return cmp.Compare(a.Commit, b.Commit) })
 }
 
 // revise notes a change that only a persistent session stores, and returns the revision that has it.
-func (c *Conn) revise() uint64 {
-	if !c.persistent {
+func (sub *subscriber) revise() uint64 {
+	if !sub.conn.persistent {
 		return 0
 	}
-	c.revision++
-	return c.revision
+	sub.revision++
+	return sub.revision
 }
 
 // isStored reports whether any later connection of the session will know of a revision.
-func (c *Conn) isStored(revision uint64) bool { return revision <= c.storedRevision }
+func (sub *subscriber) isStored(revision uint64) bool { return revision <= sub.storedRevision }
 
-func (c *Conn) outboxLags() bool { return !c.isStored(c.revision) && !c.ousted }
+func (sub *subscriber) outboxLags() bool { return !sub.isStored(sub.revision) && !sub.conn.ousted }
 
 // outboxToStore puts the outbox into a command or a check if it has changed, and returns the revision that it then has.
-func (c *Conn) outboxToStore(part *wire.MQTTCommand) (revision uint64) {
-	if !c.outboxLags() {
+func (sub *subscriber) outboxToStore(part *wire.MQTTCommand) (revision uint64) {
+	if !sub.outboxLags() {
 		return 0
 	}
-	part.Sends, part.Revision, part.Drawn, part.Habits = true, c.revision, c.drawn, c.learnt
-	if !c.persistent {
-		return c.revision
+	part.Sends, part.Revision, part.Drawn, part.Habits = true, sub.revision, sub.drawn, sub.learnt
+	if !sub.conn.persistent {
+		return sub.revision
 	}
-	for _, o := range c.outgoing {
+	for _, o := range sub.outgoing {
 		part.Outgoing = append(part.Outgoing, o.MQTTOutgoing)
 	}
-	part.Withheld, part.Spare, part.Repeated = c.newlyWithheld(), c.spareIDs, c.repeated
-	if !c.isStored(c.formerRevision) {
-		part.Former = c.former
-		for _, s := range c.current() {
+	part.Withheld, part.Spare, part.Repeated = sub.newlyWithheld(), sub.spareIDs, sub.repeated
+	if !sub.isStored(sub.formerRevision) {
+		part.Former = sub.former
+		for _, s := range sub.list.current() {
 			part.Order = append(part.Order, wire.MQTTFilterHash(s.Filter))
 		}
 	}
-	return c.revision
+	return sub.revision
 }
 
-func (c *Conn) outgoingWith(id uint16) *outgoing {
-	for _, o := range c.outgoing {
+func (l outgoingList) withID(id uint16) *outgoing {
+	for _, o := range l {
 		if o.ID == id {
 			return o
 		}
@@ -113,9 +115,9 @@ func (c *Conn) outgoingWith(id uint16) *outgoing {
 }
 
 // outgoingFor returns the delivery that a record must be sent as, or nil.
-func (c *Conn) outgoingFor(s *subscription, commit wire.Commit) *outgoing {
-	for _, o := range c.outgoing {
-		if o.Commit == commit && o.stage < published && c.mayMeet(s, o) {
+func (sub *subscriber) outgoingFor(s *subscription, commit wire.Commit) *outgoing {
+	for _, o := range sub.outgoing {
+		if o.Commit == commit && o.stage < published && sub.groups.mayMeet(s, o) {
 			return o
 		}
 	}
@@ -123,26 +125,26 @@ func (c *Conn) outgoingFor(s *subscription, commit wire.Commit) *outgoing {
 }
 
 // mayMeet reports whether a subscription reads a log that has a delivery's record.
-func (c *Conn) mayMeet(s *subscription, o *outgoing) bool {
-	return !s.isShare() && c.isInQueueOf(s.group, o) && (o.AnyCopy || s.copyMark() == o.Filter)
+func (g readGroups) mayMeet(s *subscription, o *outgoing) bool {
+	return !s.isShare() && g.isInQueueOf(s.group, o) && (o.AnyCopy || s.copyMark() == o.Filter)
 }
 
 // awaitsID reports whether a subscription's next record is to be sent at QoS 2, and its id is not stored yet.
-func (c *Conn) awaitsID(s *subscription, r *wire.Record) bool {
-	o := c.outgoingFor(s, r.Commit)
-	if o == nil && !c.anyHas(2, s, r) {
+func (sub *subscriber) awaitsID(s *subscription, r *wire.Record) bool {
+	o := sub.outgoingFor(s, r.Commit)
+	if o == nil && !sub.anyHas(2, s, r) {
 		return false
 	}
-	if o == nil && c.hasRoomFor(s, r) {
-		o = c.reserveID(c.exactSender(s, r), r)
+	if o == nil && sub.hasRoomFor(s, r) {
+		o = sub.reserveID(sub.exactSender(s, r), r)
 	}
-	return o == nil || !c.isStored(o.revision)
+	return o == nil || !sub.isStored(o.revision)
 }
 
 // exactSender returns a subscription at QoS 2 whose next record is that of another, or else that other.
-func (c *Conn) exactSender(s *subscription, r *wire.Record) *subscription {
-	for _, other := range c.list {
-		if !s.isExact() && other.isExact() && c.alsoFor(s, other, r) && len(other.records) > 0 && other.next() == r.Commit {
+func (sub *subscriber) exactSender(s *subscription, r *wire.Record) *subscription {
+	for _, other := range sub.list {
+		if !s.isExact() && other.isExact() && sub.alsoFor(s, other, r) && len(other.records) > 0 && other.next() == r.Commit {
 			return other
 		}
 	}
@@ -152,56 +154,58 @@ func (c *Conn) exactSender(s *subscription, r *wire.Record) *subscription {
 func (s *subscription) isExact() bool { return s.Options&2 != 0 }
 
 // spareRoom returns how many deliveries the outbox has room for, beside one for each group.
-func (c *Conn) spareRoom() int { return wire.MaxMQTTOutgoing - len(c.outgoing) - int(c.groups.Count) }
+func (sub *subscriber) spareRoom() int {
+	return wire.MaxMQTTOutgoing - len(sub.outgoing) - int(sub.groups.Count)
+}
 
 // hasRoomFor reports whether a subscription's next record may have a delivery.
 //
 // A group takes no more of the outbox than it leaves free, so one that is down cannot stop the others. And a group with an
 // empty queue always gets an id for its next record, since the deliveries that take up its room may all be of later records.
-func (c *Conn) hasRoomFor(s *subscription, r *wire.Record) bool {
+func (sub *subscriber) hasRoomFor(s *subscription, r *wire.Record) bool {
 	own, begun := 0, false
-	for _, o := range c.outgoing {
+	for _, o := range sub.outgoing {
 		if o.group == s.group && o.stage != dormant {
 			own, begun = own+1, begun || o.stage >= published && o.Commit <= r.Commit
 		}
 	}
-	return len(c.outgoing) < wire.MaxMQTTOutgoing && (!begun || own < c.spareRoom() && c.mayTakeID())
+	return len(sub.outgoing) < wire.MaxMQTTOutgoing && (!begun || own < sub.spareRoom() && sub.mayTakeID())
 }
 
 // mayTakeID reports whether a delivery should take an id, rather than wait for another's. A clean session gives up all that it draws, and a full disk may not let it draw any.
-func (c *Conn) mayTakeID() bool {
-	if c.config.Gateway && slices.ContainsFunc(c.outgoing, func(o *outgoing) bool { return o.stage == published }) {
+func (sub *subscriber) mayTakeID() bool {
+	if sub.config.Gateway && slices.ContainsFunc(sub.outgoing, func(o *outgoing) bool { return o.stage == published }) {
 		return false // the commit that stores that delivery's PUBREC can store the id too
 	}
-	return c.persistent || len(c.spareIDs) > 0 || !c.config.ReadsFull() && len(c.outgoing) < c.windowAtQoS2()
+	return sub.conn.persistent || len(sub.spareIDs) > 0 || !sub.config.ReadsFull() && len(sub.outgoing) < sub.windowAtQoS2()
 }
 
 // reserveAhead makes deliveries for a group's next records, so that they need no commit each. A later connection must give up
 // the id of each that has had no PUBREC, so there are no more of those than the client's window.
-func (c *Conn) reserveAhead(group int) {
-	own, ahead := 0, c.windowAtQoS2()
-	for _, o := range c.outgoing {
+func (sub *subscriber) reserveAhead(group int) {
+	own, ahead := 0, sub.windowAtQoS2()
+	for _, o := range sub.outgoing {
 		if o.group == group && o.stage != dormant {
 			own++
 		}
-		if o.group == group && (o.stage <= published && !o.Received || !c.persistent) {
+		if o.group == group && (o.stage <= published && !o.Received || !sub.conn.persistent) {
 			ahead--
 		}
 	}
-	for s, r := range c.unsentAtQoS2(group) {
-		if ahead <= 0 || 5*own >= 3*c.spareRoom() || !c.mayTakeID() { // the rest is for records that have yet to be read
+	for s, r := range sub.list.unsentAtQoS2(group) {
+		if ahead <= 0 || 5*own >= 3*sub.spareRoom() || !sub.mayTakeID() { // the rest is for records that have yet to be read
 			return
 		}
 		// A record that the client has had gets no id, since a later connection would take that for an unfinished delivery.
-		if !r.Withheld() && c.isFor(s, r) && c.outgoingFor(s, r.Commit) == nil && !c.hasHad(s, r) {
-			c.reserveID(s, r)
+		if !r.Withheld() && sub.isFor(s, r) && sub.outgoingFor(s, r.Commit) == nil && !sub.hasHad(s, r) {
+			sub.reserveID(s, r)
 			own, ahead = own+1, ahead-1
 		}
 	}
 }
 
 // unsentAtQoS2 yields the records that a group's subscriptions at QoS 2 have read and not sent, in order.
-func (c *Conn) unsentAtQoS2(group int) iter.Seq2[*subscription, *wire.Record] {
+func (l subscriptionList) unsentAtQoS2(group int) iter.Seq2[*subscription, *wire.Record] {
 	return func(yield func(*subscription, *wire.Record) bool) {
 		type head struct {
 			s      *subscription
@@ -214,7 +218,7 @@ func (c *Conn) unsentAtQoS2(group int) iter.Seq2[*subscription, *wire.Record] {
 				h.rest, heads = rest, append(heads, h)
 			}
 		}
-		for _, s := range c.list {
+		for _, s := range l {
 			if s.group == group && s.reading && s.isExact() {
 				advance(&head{s: s, rest: s.records})
 			}
@@ -230,25 +234,25 @@ func (c *Conn) unsentAtQoS2(group int) iter.Seq2[*subscription, *wire.Record] {
 	}
 }
 
-func (c *Conn) reserveID(s *subscription, r *wire.Record) *outgoing {
+func (sub *subscriber) reserveID(s *subscription, r *wire.Record) *outgoing {
 	o := &outgoing{stage: reserved, group: s.group, MQTTOutgoing: wire.MQTTOutgoing{
-		ID: c.takeID(r.Commit), Group: uint8(c.groups.Writer(s.group, r.Commit)), Commit: r.Commit, Filter: s.copyMark(),
-		MayEnd: c.mayEnd(r), Unlisted: s.unlisted,
+		ID: sub.takeID(r.Commit), Group: uint8(sub.groups.Writer(s.group, r.Commit)), Commit: r.Commit, Filter: s.copyMark(),
+		MayEnd: sub.mayEnd(r), Unlisted: s.unlisted,
 	}}
-	if s.isExact() && int(o.Group) == s.group && c.acknowledgedThrough(s) >= s.taken {
+	if s.isExact() && int(o.Group) == s.group && sub.outgoing.acknowledgedThrough(s) >= s.taken {
 		o.Sender = wire.MQTTFilterHash(s.Filter)
 	}
-	c.revise()
-	o.revision, c.outgoing = c.revision, append(c.outgoing, o)
+	sub.revise()
+	o.revision, sub.outgoing = sub.revision, append(sub.outgoing, o)
 	return o
 }
 
 // noteListed follows a command that has stored the list of subscriptions.
-func (c *Conn) noteListed() {
-	if !c.subscribed || slices.ContainsFunc(c.list, func(s *subscription) bool { return s.unlisted }) {
+func (sub *subscriber) noteListed() {
+	if !sub.subscribed || slices.ContainsFunc(sub.list, func(s *subscription) bool { return s.unlisted }) {
 		return
 	}
-	for _, o := range c.outgoing {
+	for _, o := range sub.outgoing {
 		o.Unlisted = false
 	}
 }

@@ -23,7 +23,7 @@ func TestAWiderFilterRepeatsNothingOnAnyLaterConnection(t *testing.T) {
 			r.open(10)
 		}
 		r.open(0)
-		r.deliverTo(r.lastReader, wire.Delivery{}, record(8, "own/lamp"), fleetCommand(9))
+		r.deliverTo(r.sub.lastReader, wire.Delivery{}, record(8, "own/lamp"), fleetCommand(9))
 		r.expect("publish own/lamp")
 	}
 }

@@ -3,7 +3,6 @@ package mqttconn
 import (
 	"math"
 	"slices"
-	"time"
 
 	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -31,10 +30,10 @@ type position struct {
 }
 
 // namePositions gives none to a subscription that begins at the present. A shared one comes first.
-func (c *Conn) namePositions(s *subscription) {
-	own := wire.MQTTPosition(new(wire.KeyOf(c.config.Name)), c.client, s.Filter)
-	if c.config.Gateway {
-		s.positions, own = []position{{name: wire.MQTTSharedPosition(s.Filter)}}, wire.MQTTSessionPositionOf(c.client, s.Filter).Name()
+func (sub *subscriber) namePositions(s *subscription) {
+	own := wire.MQTTPosition(new(wire.KeyOf(sub.config.Name)), sub.conn.client, s.Filter)
+	if sub.config.Gateway {
+		s.positions, own = []position{{name: wire.MQTTSharedPosition(s.Filter)}}, wire.MQTTSessionPositionOf(sub.conn.client, s.Filter).Name()
 	}
 	if s.stored {
 		s.positions, s.unlisted = append(s.positions, position{name: own, own: true}), true
@@ -42,7 +41,7 @@ func (c *Conn) namePositions(s *subscription) {
 }
 
 // narrowing returns the subscription's filter if some topic of its prefix does not match.
-func (c *Conn) narrowing(s *subscription) []byte {
+func (s *subscription) narrowing() []byte {
 	if len(s.prefix) > 0 && s.match[len(s.prefix):] == "#" {
 		return nil
 	}
@@ -50,43 +49,43 @@ func (c *Conn) narrowing(s *subscription) []byte {
 }
 
 // owesFarewell reports whether a gateway's shared position has yet to be told that its subscription has ended.
-func (c *Conn) owesFarewell(s *subscription, p *position) bool {
-	return s.ended && !p.unsubscribed && len(s.unacknowledged) == 0 && !c.ousted && c.find(s.Filter) == nil
+func (sub *subscriber) owesFarewell(s *subscription, p *position) bool {
+	return s.ended && !p.unsubscribed && len(s.unacknowledged) == 0 && !sub.conn.ousted && sub.list.find(s.Filter) == nil
 }
 
 // owesNotice reports whether the client has yet to learn of a gap that begins before a commit number. MQTT 3.1.1 has no way to tell it.
-func (c *Conn) owesNotice(s *subscription, through wire.Commit) bool {
-	return c.writer.Version == mqtt.V5 && s.untoldAfter() < through
+func (sub *subscriber) owesNotice(s *subscription, through wire.Commit) bool {
+	return sub.writer.Version == mqtt.V5 && s.untoldAfter() < through
 }
 
 // cannotTell reports whether a client of MQTT 3.1.1 has missed records. Its position keeps that for the operator.
-func (c *Conn) cannotTell(s *subscription) bool {
-	return c.writer.Version != mqtt.V5 && s.hasMissed
+func (sub *subscriber) cannotTell(s *subscription) bool {
+	return sub.writer.Version != mqtt.V5 && s.hasMissed
 }
 
 const noMark = wire.Commit(math.MaxUint64)
 
-func (c *Conn) recallMark(s *subscription) {
-	if commit, found := wire.FindMQTTMark(c.marks, wire.MQTTFilterHash(s.Filter)); found {
+func (s *subscription) recallMark(marks []wire.MQTTMark) {
+	if commit, found := wire.FindMQTTMark(marks, wire.MQTTFilterHash(s.Filter)); found {
 		s.mark = commit
 	}
 }
 
 // raiseMarks returns the marks for a command or a check. Nobody comes back for those of an identifier that the edge has assigned.
-func (c *Conn) raiseMarks() []wire.MQTTMark {
-	if !c.config.Gateway || c.ousted || c.saidLast && c.assigned != "" {
+func (sub *subscriber) raiseMarks() []wire.MQTTMark {
+	if !sub.config.Gateway || sub.conn.ousted || sub.conn.saidLast && sub.conn.assigned != "" {
 		return nil
 	}
-	for _, s := range c.list {
+	for _, s := range sub.list {
 		if s.started {
-			commit := max(s.settled, c.delivered(s))
-			if c.owesNotice(s, commit) {
+			commit := max(s.settled, s.delivered())
+			if sub.owesNotice(s, commit) {
 				commit = s.untoldAfter() // a mark holds no record, so it can wait there
 			}
-			c.marks = wire.RaiseMQTTMark(c.marks, wire.MQTTMark{Filter: wire.MQTTFilterHash(s.Filter), Commit: commit})
+			sub.marks = wire.RaiseMQTTMark(sub.marks, wire.MQTTMark{Filter: wire.MQTTFilterHash(s.Filter), Commit: commit})
 		}
 	}
-	return c.marks
+	return sub.marks
 }
 
 func (s *subscription) opened() bool {
@@ -123,7 +122,7 @@ func (s *subscription) placeAt(number wire.Commit) wire.Place {
 }
 
 // delivered returns how far the client has acknowledged the records, and any word of a gap among them.
-func (c *Conn) delivered(s *subscription) wire.Commit {
+func (s *subscription) delivered() wire.Commit {
 	through := s.taken
 	if len(s.unacknowledged) > 0 {
 		through = s.unacknowledged[0].after
@@ -131,133 +130,133 @@ func (c *Conn) delivered(s *subscription) wire.Commit {
 	return through
 }
 
-func (c *Conn) positionLags(s *subscription) bool {
+func (sub *subscriber) positionLags(s *subscription) bool {
 	return slices.ContainsFunc(s.positions, func(p position) bool {
-		return p.opened && (s.settled > p.commit || !c.ousted && c.delivered(s) > p.commit || c.owesFarewell(s, &p))
+		return p.opened && (s.settled > p.commit || !sub.conn.ousted && s.delivered() > p.commit || sub.owesFarewell(s, &p))
 	})
 }
 
-func (c *Conn) storingPositions() bool { return slices.ContainsFunc(c.list, c.positionLags) }
+func (sub *subscriber) storingPositions() bool {
+	return slices.ContainsFunc(sub.list, sub.positionLags)
+}
 
 // keepPositions opens the positions, or raises them over what the client acknowledged while it had the session.
-func (c *Conn) keepPositions(s *subscription) {
-	for len(s.positions) > 0 && s.started && c.checked(s.claimTicket) {
+func (sub *subscriber) keepPositions(s *subscription) {
+	for len(s.positions) > 0 && s.started && sub.checks.checked(s.claimTicket) {
 		s.settled = max(s.settled, s.claimed)
-		if c.delivered(s) <= s.settled {
+		if s.delivered() <= s.settled {
 			break
 		}
-		s.claimed, s.claimTicket = c.delivered(s), c.askCheck()
+		s.claimed, s.claimTicket = s.delivered(), sub.checks.askCheck()
 	}
 	for i := range s.positions {
 		p := &s.positions[i]
 		m := wire.Position{Op: wire.PositionAdvance, Commit: s.settled, Made: p.made}
 		if !p.opened {
-			m = wire.Position{Op: wire.PositionOpen, Commit: s.end, Made: c.undoes(p)}
+			m = wire.Position{Op: wire.PositionOpen, Commit: s.end, Made: sub.undoes(p)}
 		}
 		if !p.opened && i > 0 && !p.fromOld {
 			m.Commit = max(min(s.positions[0].commit, s.mark), s.settled)
 		}
-		if m.Unsubscribed = s.settled >= c.delivered(s) && c.owesFarewell(s, p); m.Unsubscribed {
+		if m.Unsubscribed = s.settled >= s.delivered() && sub.owesFarewell(s, p); m.Unsubscribed {
 			m.Commit = max(m.Commit, p.commit)
 		}
 		// A gateway's advance acknowledges a command, and the end of a connection or a subscription waits for its last. So do the ids of QoS 2, and a share's next member.
-		m.Optional = p.opened && !c.config.Gateway && !c.ending && !s.ended && s.isDealt() && len(c.outgoing) == 0
-		wanted := p.opened && (s.settled > p.commit || m.Unsubscribed) || !p.opened && c.mayOpen(s, i)
-		if c.mayAsk(&p.request, wanted, c.elsewhere(s)) {
-			m.ID, m.Name, m.Prefix, m.Filter = c.send(&p.request), []byte(p.name), s.prefix, c.narrowing(s)
+		m.Optional = p.opened && !sub.config.Gateway && !sub.conn.ending && !s.ended && s.isDealt() && len(sub.outgoing) == 0
+		wanted := p.opened && (s.settled > p.commit || m.Unsubscribed) || !p.opened && sub.mayOpen(s, i)
+		if sub.mayAsk(&p.request, wanted, sub.elsewhere(s)) {
+			m.ID, m.Name, m.Prefix, m.Filter = sub.send(&p.request), []byte(p.name), s.prefix, s.narrowing()
 			if !p.opened {
 				m.Filter = []byte(s.match) // a position of format 4 must learn even that the filter leaves nothing out
 			}
 			m.SetPlace(s.placeAt(m.Commit))
-			m.Untold = c.owesNotice(s, m.Commit) || c.cannotTell(s)
+			m.Untold = sub.owesNotice(s, m.Commit) || sub.cannotTell(s)
 			if p.opened {
-				m.Unhanded = c.unhanded(s, p.commit, m.Commit)
+				m.Unhanded = sub.outgoing.unhanded(s, p.commit, m.Commit)
 			}
 			p.asked, p.asksThat = m.Commit, m.Unsubscribed
 			if p.own && !p.opened { // until now nothing moved the position of an earlier subscription with this filter
-				c.spare(wire.MQTTSessionPositionOf(c.client, s.Filter))
+				sub.spare(wire.MQTTSessionPositionOf(sub.conn.client, s.Filter))
 			}
-			c.ask(s.group, &m)
+			sub.ask(s.group, &m)
 		}
 	}
 }
 
 // undoes returns the commit number through which an open may undo a position's deletions. A later connection may have deleted a gateway's
 // own position for good, so that is a number after which this connection is known to have had the session.
-func (c *Conn) undoes(p *position) wire.Commit {
-	if !c.config.Gateway || !p.own {
+func (sub *subscriber) undoes(p *position) wire.Commit {
+	if !sub.config.Gateway || !p.own {
 		return wire.MadeWhenever
 	}
-	return max(p.deleted, c.grantedAt())
+	return max(p.deleted, sub.grantedAt())
 }
 
 // grantedAt returns a commit number of the positions' group, after which the connection is known to have had the session.
-func (c *Conn) grantedAt() wire.Commit {
-	if c.config.ReadsElsewhere {
+func (sub *subscriber) grantedAt() wire.Commit {
+	if sub.config.ReadsElsewhere {
 		return 1
 	}
-	return wire.Commit(c.session)
+	return wire.Commit(sub.conn.session)
 }
 
-func (c *Conn) mayOpen(s *subscription, i int) bool {
+func (sub *subscriber) mayOpen(s *subscription, i int) bool {
 	switch {
-	case c.ending && (!s.inherited || len(c.changes) == 0): // see awaitsStart
+	case sub.conn.ending && (!s.inherited || len(sub.changes) == 0): // see awaitsStart
 		return false
 	case s.positions[i].own && s.unlisted || s.seeksEnd():
 		return false
 	case i == 0:
-		return s.trunk == nil || c.nameBranch(s)
+		return s.trunk == nil || sub.groups.nameBranch(s)
 	}
-	return s.positions[0].opened && (s.resumed || !c.awaitsSweep(s) && c.deleting.id == 0)
+	return s.positions[0].opened && (s.resumed || !sub.awaitsSweep(s) && sub.deleting.id == 0)
 }
 
 // awaitsSweep reports whether leftovers must go before a subscription opens its own position. Those of other
 // filters need not if a full disk has put them off, since that position may exist already, and hold the log.
-func (c *Conn) awaitsSweep(s *subscription) bool {
-	return len(c.unswept) > 0 && (!c.sweepPutOff || slices.Contains(c.unswept, wire.MQTTSessionPositionOf(c.client, s.Filter)))
+func (sub *subscriber) awaitsSweep(s *subscription) bool {
+	return len(sub.unswept) > 0 && (!sub.sweepPutOff || slices.Contains(sub.unswept, wire.MQTTSessionPositionOf(sub.conn.client, s.Filter)))
 }
 
 // mayAsk reports whether an operation on a position can be sent now. If the last has had no answer,
 // that ends the connection only if its messages go to the same group.
-func (c *Conn) mayAsk(r *request, wanted, elsewhere bool) bool {
+func (sub *subscriber) mayAsk(r *request, wanted, elsewhere bool) bool {
 	switch {
 	case r.id == 0:
-		return wanted && c.checked(r.ticket) && c.wakeAt(r.at)
-	case !c.wakeAt(r.at + answerPatience):
+		return wanted && sub.checks.checked(r.ticket) && sub.wakeAt(r.at)
+	case !sub.wakeAt(r.at + answerPatience):
 		return false
 	case !elsewhere:
-		c.abort(errUnanswered)
+		sub.owner.abort(errUnanswered)
 		return false
 	}
 	*r = request{}
 	return wanted
 }
 
-func (c *Conn) ask(group int, m *wire.Position) {
-	c.out.Positions = append(c.out.Positions, Position{group, *m})
-	c.wakeAt(c.now + answerPatience)
+func (sub *subscriber) ask(group int, m *wire.Position) {
+	sub.out.Positions = append(sub.out.Positions, Position{group, *m})
+	sub.wakeAt(sub.now + answerPatience)
 }
 
-// Positioned takes the answer to one of Effects.Positions.
-func (c *Conn) Positioned(now time.Duration, m *wire.Positioned) {
-	c.now = now
-	if c.sweeping.id == m.ID {
-		c.swept(m)
+func (sub *subscriber) takePositioned(m *wire.Positioned) {
+	if sub.sweeping.id == m.ID {
+		sub.swept(m)
 		return
 	}
-	if c.deleting.id == m.ID {
-		c.deletedAbandoned(m)
+	if sub.deleting.id == m.ID {
+		sub.deletedAbandoned(m)
 		return
 	}
-	for _, s := range c.list {
+	for _, s := range sub.list {
 		if i := slices.IndexFunc(s.positions, func(p position) bool { return p.request.id == m.ID }); i >= 0 {
-			c.positioned(s, i, m)
+			sub.positioned(s, i, m)
 			return
 		}
 	}
 }
 
-func (c *Conn) positioned(s *subscription, i int, m *wire.Positioned) {
+func (sub *subscriber) positioned(s *subscription, i int, m *wire.Positioned) {
 	p := &s.positions[i]
 	p.request = request{}
 	switch {
@@ -267,24 +266,24 @@ func (c *Conn) positioned(s *subscription, i int, m *wire.Positioned) {
 	case m.Result == wire.OK:
 		p.commit, p.unsubscribed = max(p.commit, p.asked), p.asksThat
 	case i > 0 && !p.opened && m.Result == wire.RetryLater && m.Commit > p.deleted:
-		p.deleted, p.request = m.Commit, request{ticket: c.askCheck()}
+		p.deleted, p.request = m.Commit, request{ticket: sub.checks.askCheck()}
 	case i > 0 && !p.opened && (m.Result == wire.RetryLater || m.Result == wire.NotFound):
 		// The check is for a later connection, which may have deleted it for good.
-		s.putOff, p.request = true, request{at: c.now + retryPause, ticket: c.askCheck()}
+		s.putOff, p.request = true, request{at: sub.now + retryPause, ticket: sub.checks.askCheck()}
 		if m.Result == wire.NotFound { // it does not exist, and a full disk has no room for it
 			s.resumed = false
 			s.start()
 		}
-	case i > 0 && !p.opened && m.Result == wire.Refused && len(c.unswept) > 0: // the leftovers will make room
-		s.putOff, p.request = true, request{at: c.now + retryPause, ticket: c.askCheck()}
+	case i > 0 && !p.opened && m.Result == wire.Refused && len(sub.unswept) > 0: // the leftovers will make room
+		s.putOff, p.request = true, request{at: sub.now + retryPause, ticket: sub.checks.askCheck()}
 	case m.Result == wire.RetryLater || m.Result == wire.Deferred:
-		p.request.at = c.now + retryPause
-	case m.Result == wire.Conflict && c.config.Gateway && s.WithParent: // the position cannot take in the parent topic
+		p.request.at = sub.now + retryPause
+	case m.Result == wire.Conflict && sub.config.Gateway && s.WithParent: // the position cannot take in the parent topic
 		s.WithParent = false
 		s.prefix = []byte(prefixOf(&s.MQTTSubscription))
-	case m.Result == wire.Conflict && c.config.Gateway && p.opened:
+	case m.Result == wire.Conflict && sub.config.Gateway && p.opened:
 		// Ending at once leaves the session its deliveries, which this position has not passed.
-		c.abort(mqtt.Errorf(mqtt.Unavailable, "another session has added the parent topic to position %q, so the client must connect again", p.name))
+		sub.owner.abort(mqtt.Errorf(mqtt.Unavailable, "another session has added the parent topic to position %q, so the client must connect again", p.name))
 	case m.Result == wire.Invalid && i > 0 && s.mark != noMark:
 		s.mark = noMark // a restore or a salvage has lost that part of the log
 	case m.Result == wire.Truncated && s.fromEnd && !p.opened:
@@ -294,11 +293,11 @@ func (c *Conn) positioned(s *subscription, i int, m *wire.Positioned) {
 	case m.Result == wire.Forbidden && s.trunk != nil && !p.opened && !p.notInherited:
 		p.notInherited = true
 	case m.Result == wire.Refused:
-		c.refuse(s, mqtt.Errorf(mqtt.OverQuota, "%q has as many named positions as it may; an operator can delete those of old subscriptions, or discard their topics", c.config.Name))
+		sub.refuse(s, mqtt.Errorf(mqtt.OverQuota, "%q has as many named positions as it may; an operator can delete those of old subscriptions, or discard their topics", sub.config.Name))
 	case p.opened && s.granted: // an operator or a salvage has taken it, and the next connection opens it anew
-		c.refuse(s, mqtt.Errorf(mqtt.Unavailable, "position %q was answered %v", p.name, m.Result))
+		sub.refuse(s, mqtt.Errorf(mqtt.Unavailable, "position %q was answered %v", p.name, m.Result))
 	default:
-		c.refuse(s, mqtt.Errorf(mqtt.Unsupported, "position %q was answered %v", p.name, m.Result))
+		sub.refuse(s, mqtt.Errorf(mqtt.Unsupported, "position %q was answered %v", p.name, m.Result))
 	}
 }
 
@@ -309,17 +308,17 @@ type deletion struct {
 	spared wire.Commit // when the last position that was spared had been made
 }
 
-func (c *Conn) askDeletion(d *deletion, position wire.MQTTSessionPosition) {
-	c.ask(0, &wire.Position{ID: c.send(&d.request), Op: wire.PositionDelete, Commit: max(d.spared, c.grantedAt()), Name: []byte(position.Name())})
+func (sub *subscriber) askDeletion(d *deletion, position wire.MQTTSessionPosition) {
+	sub.ask(0, &wire.Position{ID: sub.send(&d.request), Op: wire.PositionDelete, Commit: max(d.spared, sub.grantedAt()), Name: []byte(position.Name())})
 }
 
 // deleted takes the answer, and reports whether the position is gone.
-func (c *Conn) deleted(d *deletion, m *wire.Positioned) (gone bool) {
+func (sub *subscriber) deleted(d *deletion, m *wire.Positioned) (gone bool) {
 	switch {
 	case m.Result == wire.RetryLater:
-		d.request = request{at: c.now + retryPause, ticket: c.askCheck()} // an ousted connection must not go on trying
+		d.request = request{at: sub.now + retryPause, ticket: sub.checks.askCheck()} // an ousted connection must not go on trying
 	case m.Result == wire.OK && m.Commit != 0:
-		*d = deletion{request{ticket: c.askCheck()}, m.Commit}
+		*d = deletion{request{ticket: sub.checks.askCheck()}, m.Commit}
 	default:
 		d.request = request{}
 		return true
@@ -336,26 +335,33 @@ type leftovers struct {
 	sweepPutOff bool
 }
 
-func (c *Conn) sweptAll() bool {
-	return c.queued > 0 && c.queued == len(c.unswept) && len(c.queue) == 0
+// setLeftovers takes the session's list, which only grows until a command says that it is swept.
+func (l *leftovers) setLeftovers(list []wire.MQTTSessionPosition) { l.unswept = list }
+
+func (l *leftovers) forgetLeftovers() { *l = leftovers{} }
+
+func (l *leftovers) hasLeftovers() bool { return len(l.unswept) > 0 }
+
+func (l *leftovers) sweptAll() bool {
+	return l.queued > 0 && l.queued == len(l.unswept) && len(l.queue) == 0
 }
 
-func (c *Conn) sweep() {
-	if c.queued < len(c.unswept) {
-		c.queue, c.queued = append(c.queue, c.unswept[c.queued:]...), len(c.unswept)
+func (sub *subscriber) sweep() {
+	if sub.queued < len(sub.unswept) {
+		sub.queue, sub.queued = append(sub.queue, sub.unswept[sub.queued:]...), len(sub.unswept)
 	}
-	if c.mayAsk(&c.sweeping.request, len(c.queue) > 0, c.config.ReadsElsewhere) {
-		c.askDeletion(&c.sweeping, c.queue[0])
+	if sub.mayAsk(&sub.sweeping.request, len(sub.queue) > 0, sub.config.ReadsElsewhere) {
+		sub.askDeletion(&sub.sweeping, sub.queue[0])
 	}
 }
 
-func (c *Conn) swept(m *wire.Positioned) {
+func (sub *subscriber) swept(m *wire.Positioned) {
 	switch {
-	case c.deleted(&c.sweeping, m):
-		c.queue = c.queue[1:]
+	case sub.deleted(&sub.sweeping, m):
+		sub.queue = sub.queue[1:]
 	case m.Result == wire.RetryLater:
 		// It goes to the end, since the cluster may have room to delete another but not this one.
-		c.queue, c.sweepPutOff = append(c.queue[1:], c.queue[0]), true
+		sub.queue, sub.sweepPutOff = append(sub.queue[1:], sub.queue[0]), true
 	}
 }
 
@@ -367,21 +373,21 @@ type abandonment struct {
 	deletes   wire.MQTTSessionPosition // by that request
 }
 
-func (c *Conn) deleteAbandoned() {
-	wanted := len(c.abandoned) > 0 && c.messagesPutOff() && !c.ending
-	if wanted && c.deleting.request == (request{}) {
-		c.deleting.ticket = c.askCheck() // a later connection may want the position
+func (sub *subscriber) deleteAbandoned() {
+	wanted := len(sub.abandoned) > 0 && sub.owner.commandUnderWay().hasMessagesPutOff() && !sub.conn.ending
+	if wanted && sub.deleting.request == (request{}) {
+		sub.deleting.ticket = sub.checks.askCheck() // a later connection may want the position
 	}
-	if c.mayAsk(&c.deleting.request, wanted, c.config.ReadsElsewhere) {
+	if sub.mayAsk(&sub.deleting.request, wanted, sub.config.ReadsElsewhere) {
 		// It goes to the end, since the cluster may have room to delete another but not this one.
-		c.deletes, c.abandoned = c.abandoned[0], append(c.abandoned[1:], c.abandoned[0])
-		c.askDeletion(&c.deleting, c.deletes)
+		sub.deletes, sub.abandoned = sub.abandoned[0], append(sub.abandoned[1:], sub.abandoned[0])
+		sub.askDeletion(&sub.deleting, sub.deletes)
 	}
 }
 
-func (c *Conn) deletedAbandoned(m *wire.Positioned) {
-	if c.deleted(&c.deleting, m) {
-		c.spare(c.deletes)
+func (sub *subscriber) deletedAbandoned(m *wire.Positioned) {
+	if sub.deleted(&sub.deleting, m) {
+		sub.spare(sub.deletes)
 	}
 }
 

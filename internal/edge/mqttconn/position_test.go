@@ -45,7 +45,7 @@ func TestAConnectionThatWasCutOffDoesNotDeleteAPositionThatWasMadeAnew(t *testin
 				t.Fatalf("it would delete a position that was made after %d: %+v", known, deletion)
 			}
 			r.Positioned(r.now, &wire.Positioned{ID: deletion.ID, Result: wire.OK, Commit: made})
-			if r.poll(); len(r.positions) > 0 || r.sweptAll() {
+			if r.poll(); len(r.positions) > 0 || r.sub.sweptAll() {
 				t.Fatal("it goes on before it has checked its session")
 			}
 			r.answer(&wire.Answer{Result: check})

@@ -51,31 +51,31 @@ const textFormat = "utf-8"
 const maxAliases = 16
 
 // resolveAlias gives a message that has only an alias its topic.
-func (c *Conn) resolveAlias(p *mqtt.Packet) *mqtt.Error {
+func (pub *publisher) resolveAlias(p *mqtt.Packet) *mqtt.Error {
 	switch {
 	case p.Alias == 0:
 	case p.Alias > maxAliases:
 		return mqtt.Errorf(mqtt.BadAlias, "topic alias %d is above the maximum of %d", p.Alias, maxAliases)
-	case len(p.Topic) == 0 && c.aliases[p.Alias] == nil:
+	case len(p.Topic) == 0 && pub.aliases[p.Alias] == nil:
 		return mqtt.Errorf(mqtt.ProtocolError, "topic alias %d has not been given a topic", p.Alias)
 	case len(p.Topic) == 0:
-		p.Topic = c.aliases[p.Alias]
+		p.Topic = pub.aliases[p.Alias]
 	default:
-		if c.aliases == nil {
-			c.aliases = map[uint16][]byte{}
+		if pub.aliases == nil {
+			pub.aliases = map[uint16][]byte{}
 		}
-		c.aliases[p.Alias] = slices.Clone(p.Topic[:min(len(p.Topic), wire.MaxTopic+1)]) // one byte over the limit is enough to refuse it
+		pub.aliases[p.Alias] = slices.Clone(p.Topic[:min(len(p.Topic), wire.MaxTopic+1)]) // one byte over the limit is enough to refuse it
 	}
 	return nil
 }
 
 // takeProperties sets a message's headers, expiry and tag.
-func (c *Conn) takeProperties(m *message, list mqtt.PropertyList) *mqtt.Error {
+func (pub *publisher) takeProperties(m *message, list mqtt.PropertyList) *mqtt.Error {
 	for f := range list.All() {
 		standard := slices.IndexFunc(standardHeaders[:], func(h standardHeader) bool { return h.id == f.ID })
 		switch {
 		case f.ID == mqtt.MessageExpiry:
-			m.Expiry = max(1, c.config.ExpiryClock(c.now)+uint64(f.Number)*1000)
+			m.Expiry = max(1, pub.config.ExpiryClock(pub.now)+uint64(f.Number)*1000)
 		case f.ID == mqtt.PayloadFormat && f.Number == 0:
 		case f.ID == mqtt.PayloadFormat:
 			m.Headers = m.Headers.Add([]byte(standardHeaders[standard].name), []byte(textFormat))

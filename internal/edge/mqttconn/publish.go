@@ -63,88 +63,89 @@ func (m *message) held() wire.MQTTHeld {
 	return wire.MQTTHeld{ID: m.id, Checksum: wire.MQTTChecksum(m.Checksum, m.tag)}
 }
 
-func (c *Conn) publish(p *mqtt.Packet) *mqtt.Error {
-	if err := c.resolveAlias(p); err != nil {
+func (pub *publisher) publish(p *mqtt.Packet) *mqtt.Error {
+	if err := pub.resolveAlias(p); err != nil {
 		return err
 	}
 	m := message{id: p.ID, qos: p.QoS}
 	switch {
 	case m.qos == 0:
-	case p.Dup && m.id == c.newestID && c.heldBack != nil:
+	case p.Dup && m.id == pub.newestID && pub.heldBack != nil:
 		return nil // the client has tired of waiting for that
 	default:
-		m.again = p.Dup || !c.published || c.refusesAt != 0 // MQTT.js repeats a message without DUP
-		c.published, m.topic = true, xxh3.Hash(p.Topic)
-		c.noteNewest(m.id, m.topic)
+		m.again = p.Dup || !pub.published || pub.refusesAt != 0 // MQTT.js repeats a message without DUP
+		pub.published, m.topic = true, xxh3.Hash(p.Topic)
+		pub.noteNewest(m.id, m.topic)
 	}
-	if why := c.takeContent(&m, p); why != nil {
-		c.refuseMessage(&m, p.Topic, why)
+	if why := pub.takeContent(&m, p); why != nil {
+		pub.refuseMessage(&m, p.Topic, why)
 	}
 	switch {
 	case m.refusal == nil:
-	case c.canRefuse(&m):
+	case pub.canRefuse(&m):
 		m.Write = wire.Write{}
-	case c.writer.Version == mqtt.V5 && m.refusal.Reason == mqtt.OverQuota:
+	case pub.writer.Version == mqtt.V5 && m.refusal.Reason == mqtt.OverQuota:
 		return nil // the CONNACK allowed this packet, and closing would lose the client's next messages at QoS 0 too
 	case m.again:
-		c.leaveUnanswered(&m)
+		pub.leaveUnanswered(&m)
 		return nil
 	default:
 		return m.refusal
 	}
-	if m.qos == 1 && p.Dup && c.awaitsStorage(&m) {
+	if m.qos == 1 && p.Dup && pub.awaitsStorage(&m) {
 		return nil // the first copy's PUBACK answers it
 	}
 	if m.heldID() != 0 {
-		c.named(m.id)
+		pub.named(m.id)
 		// A repeat must never wait: its PUBREL could overtake it, and it would then be stored again.
-		if _, known := c.unstored[m.id]; known {
-			return c.checkUnstoredRepeat(&m)
+		if _, known := pub.unstored[m.id]; known {
+			return pub.checkUnstoredRepeat(&m)
 		}
-		if c.holds(m.id) && slices.Contains(c.held, m.held()) {
-			c.out.Write = c.writer.Ack(c.out.Write, mqtt.PubRec, m.id, nil)
+		if pub.holds(m.id) && slices.Contains(pub.held, m.held()) {
+			pub.out.Write = pub.writer.Ack(pub.out.Write, mqtt.PubRec, m.id, nil)
 			return nil
 		}
-		if c.holds(m.id) {
-			c.reuse(m.id)
+		if pub.holds(m.id) {
+			pub.reuse(m.id)
 		}
-		if c.unstored == nil {
-			c.unstored = map[uint16]uint64{}
+		if pub.unstored == nil {
+			pub.unstored = map[uint16]uint64{}
 		}
-		c.unstored[m.id] = m.held().Checksum
+		pub.unstored[m.id] = m.held().Checksum
 	}
-	c.waiting, c.waitingBytes = append(c.waiting, m), c.waitingBytes+m.size()
+	pub.waiting, pub.waitingBytes = append(pub.waiting, m), pub.waitingBytes+m.size()
 	return nil
 }
 
 // refuseMessage is the one place where that happens, so that the operator learns of each refusal, whatever the client makes of it.
-func (c *Conn) refuseMessage(m *message, topic []byte, why *mqtt.Error) {
+func (pub *publisher) refuseMessage(m *message, topic []byte, why *mqtt.Error) {
 	m.refusal = why
-	c.out.Notes = append(c.out.Notes, Note{What: "refused a message", Why: why, Topic: string(topic[:min(len(topic), wire.MaxTopic)]), Loss: m.qos == 0})
+	pub.out.Notes = append(pub.out.Notes, Note{What: "refused a message", Why: why, Topic: string(topic[:min(len(topic), wire.MaxTopic)]), Loss: m.qos == 0})
 }
 
 // awaitsStorage reports whether a copy of a message is under way or waits.
-func (c *Conn) awaitsStorage(m *message) bool {
+func (pub *publisher) awaitsStorage(m *message) bool {
 	same := func(other message) bool {
 		return other.qos == m.qos && other.held() == m.held()
 	}
-	return c.command != nil && slices.ContainsFunc(c.command.messages, same) || slices.ContainsFunc(c.waiting[:min(len(c.waiting), repeatSearch)], same)
+	cmd := pub.owner.commandUnderWay()
+	return cmd != nil && slices.ContainsFunc(cmd.messages, same) || slices.ContainsFunc(pub.waiting[:min(len(pub.waiting), repeatSearch)], same)
 }
 
 // takeContent copies into a message what is to be stored, or says why that cannot be.
-func (c *Conn) takeContent(m *message, p *mqtt.Packet) *mqtt.Error {
+func (pub *publisher) takeContent(m *message, p *mqtt.Packet) *mqtt.Error {
 	switch err := wire.CheckTopic(p.Topic); {
 	case err != nil:
 		return mqtt.Errorf(mqtt.BadTopic, "%v", err)
 	case mqtt.HasWildcard(p.Topic):
 		return mqtt.Errorf(mqtt.BadTopic, "topic %q has a wildcard", p.Topic)
-	case !c.config.MayWrite(p.Topic):
-		return c.forbidden(p.Topic)
+	case !pub.config.MayWrite(p.Topic):
+		return pub.forbidden(p.Topic)
 	}
 	if p.Retain {
 		m.Headers = wire.MQTTRetainHeaders()
 	}
-	if err := c.takeProperties(m, p.List); err != nil {
+	if err := pub.takeProperties(m, p.List); err != nil {
 		return err
 	}
 	text := slices.Concat(p.Topic, p.Payload)
@@ -155,7 +156,7 @@ func (c *Conn) takeContent(m *message, p *mqtt.Packet) *mqtt.Error {
 		}
 	}
 	if p.Retain {
-		if err := c.checkRetained(m); err != nil {
+		if err := pub.checkRetained(m); err != nil {
 			return err
 		}
 	}
@@ -163,34 +164,46 @@ func (c *Conn) takeContent(m *message, p *mqtt.Packet) *mqtt.Error {
 	return nil
 }
 
-func (c *Conn) forbidden(topic []byte) *mqtt.Error {
-	return mqtt.Errorf(mqtt.NotAuthorized, "%q may not write to topic %q", c.config.Name, topic)
+// checkRetained says why a message cannot be retained, or returns nil.
+func (pub *publisher) checkRetained(m *message) *mqtt.Error {
+	switch size := m.size() - messageOverhead; {
+	case pub.config.IsCommand(m.Topic):
+		return mqtt.Errorf(mqtt.NotAuthorized, "a command on %q may not be retained, since it would run again at each subscription; it waits for its gateway without that", m.Topic)
+	case size > wire.MaxMQTTRetained:
+		return mqtt.Errorf(mqtt.OverQuota, "a retained message of %d bytes, and the limit is %d", size, wire.MaxMQTTRetained)
+	}
+	return nil
+}
+
+func (pub *publisher) forbidden(topic []byte) *mqtt.Error {
+	return mqtt.Errorf(mqtt.NotAuthorized, "%q may not write to topic %q", pub.config.Name, topic)
 }
 
 // canRefuse reports whether an acknowledgement can refuse a message. Otherwise only closing can.
-func (c *Conn) canRefuse(m *message) bool { return m.qos > 0 && c.writer.Version == mqtt.V5 }
+func (pub *publisher) canRefuse(m *message) bool { return m.qos > 0 && pub.writer.Version == mqtt.V5 }
 
-func (c *Conn) checkUnstoredRepeat(m *message) *mqtt.Error {
-	if c.unstored[m.id] != m.held().Checksum {
+func (pub *publisher) checkUnstoredRepeat(m *message) *mqtt.Error {
+	if pub.unstored[m.id] != m.held().Checksum {
 		return mqtt.Errorf(mqtt.ProtocolError, "packet id %d is used for two messages at once", m.id)
 	}
 	return nil // the first copy's PUBREC answers it
 }
 
 // holds reports whether the cluster holds an id, and it is not being released.
-func (c *Conn) holds(id uint16) bool {
-	return slices.ContainsFunc(c.held, func(h wire.MQTTHeld) bool { return h.ID == id }) &&
-		!slices.Contains(c.releases, id) && (c.command == nil || !slices.Contains(c.command.released, id))
+func (pub *publisher) holds(id uint16) bool {
+	cmd := pub.owner.commandUnderWay()
+	return slices.ContainsFunc(pub.held, func(h wire.MQTTHeld) bool { return h.ID == id }) &&
+		!slices.Contains(pub.releases, id) && (cmd == nil || !slices.Contains(cmd.released, id))
 }
 
 // answerEarlyRepeats is for the messages that came before the CONNACK, when the held ids were not known.
-func (c *Conn) answerEarlyRepeats() {
-	c.waiting = slices.DeleteFunc(c.waiting, func(m message) bool {
-		repeat := m.heldID() != 0 && slices.Contains(c.held, m.held())
+func (pub *publisher) answerEarlyRepeats() {
+	pub.waiting = slices.DeleteFunc(pub.waiting, func(m message) bool {
+		repeat := m.heldID() != 0 && slices.Contains(pub.held, m.held())
 		if repeat {
-			c.out.Write = c.writer.Ack(c.out.Write, mqtt.PubRec, m.id, nil)
-			c.waitingBytes -= m.size()
-			delete(c.unstored, m.id)
+			pub.out.Write = pub.writer.Ack(pub.out.Write, mqtt.PubRec, m.id, nil)
+			pub.waitingBytes -= m.size()
+			delete(pub.unstored, m.id)
 		}
 		return repeat
 	})
@@ -198,61 +211,57 @@ func (c *Conn) answerEarlyRepeats() {
 
 // inboxHasRoom is true however much waits if the PUBRELs that would make room for it are further
 // on in the stream. It stays so until all have come, or each would have a command to itself.
-func (c *Conn) inboxHasRoom() bool {
-	return len(c.releases) < 4*wire.MaxMQTTReleases && (c.waitingBytes < readAhead || c.readsOnForAcks() ||
-		c.waitsForAnID() && slices.ContainsFunc(c.held, func(h wire.MQTTHeld) bool { return c.blocks(h.ID) }))
+func (pub *publisher) inboxHasRoom() bool {
+	return len(pub.releases) < 4*wire.MaxMQTTReleases && (pub.waitingBytes < readAhead || pub.readsOnForAcks() ||
+		pub.waitsForAnID() && slices.ContainsFunc(pub.held, func(h wire.MQTTHeld) bool { return pub.blocks(h.ID) }))
 }
 
 // readsOnForAcks reports whether PUBACKs may lie behind messages that are put off.
 // It leaves half of the room to others, so that nobody has to give way for it.
-func (c *Conn) readsOnForAcks() bool {
-	return c.messagesPutOff() && c.sendRoom() < c.sendWindow && c.waitingBytes < readAheadForAcks && c.config.Room.hasUnder(MaxShared/2)
-}
-
-func (c *Conn) messagesPutOff() bool {
-	return c.command != nil && c.command.putOff && len(c.command.Writes) > 0
+func (pub *publisher) readsOnForAcks() bool {
+	return pub.owner.commandUnderWay().hasMessagesPutOff() && pub.deliveries.awaitsAcknowledgement() && pub.waitingBytes < readAheadForAcks && pub.config.Room.hasUnder(MaxShared/2)
 }
 
 // blocks reports whether the release of a held id would make room for a message.
-func (c *Conn) blocks(id uint16) bool {
-	return (len(c.held) >= heldLimit || !slices.Contains(c.unnamed, id)) && c.holds(id)
+func (pub *publisher) blocks(id uint16) bool {
+	return (len(pub.held) >= heldLimit || !slices.Contains(pub.unnamed, id)) && pub.holds(id)
 }
 
 // heldRoom returns how many ids may be held before this connection has to wait. Those that it has not named do not count against it.
-func (c *Conn) heldRoom() int { return min(wire.MaxMQTTHeld+len(c.unnamed), heldLimit) }
+func (pub *publisher) heldRoom() int { return min(wire.MaxMQTTHeld+len(pub.unnamed), heldLimit) }
 
-func (c *Conn) waitsForAnID() bool {
-	return len(c.waiting) > 0 && c.waiting[0].heldID() != 0 && len(c.held) >= c.heldRoom()
+func (pub *publisher) waitsForAnID() bool {
+	return len(pub.waiting) > 0 && pub.waiting[0].heldID() != 0 && len(pub.held) >= pub.heldRoom()
 }
 
-func (c *Conn) awaitsRelease() bool {
-	return c.command == nil && len(c.releases) == 0 && c.waitsForAnID()
+func (pub *publisher) awaitsRelease() bool {
+	return pub.owner.commandUnderWay() == nil && len(pub.releases) == 0 && pub.waitsForAnID()
 }
 
-func (c *Conn) takeReleases() []uint16 {
-	n := min(len(c.releases), wire.MaxMQTTReleases)
-	taken := c.releases[:n:n]
-	c.releases = c.releases[n:]
-	if len(c.releases) == 0 {
-		c.releases = nil
+func (pub *publisher) takeReleases() []uint16 {
+	n := min(len(pub.releases), wire.MaxMQTTReleases)
+	taken := pub.releases[:n:n]
+	pub.releases = pub.releases[n:]
+	if len(pub.releases) == 0 {
+		pub.releases = nil
 	}
 	return taken
 }
 
 // takeMessages returns the first of the waiting messages, as far as they fit a command with these releases.
-func (c *Conn) takeMessages(released []uint16) []message {
-	if len(c.releases) > 0 {
+func (pub *publisher) takeMessages(released []uint16) []message {
+	if len(pub.releases) > 0 {
 		return nil // one of those that are left may be for an earlier use of a message's id
 	}
 	held := 0
-	for _, h := range c.held {
+	for _, h := range pub.held {
 		if !slices.Contains(released, h.ID) {
 			held++
 		}
 	}
-	n, bytes, room := 0, 0, c.heldRoom()
-	for ; n < min(len(c.waiting), wire.MaxWindow); n++ {
-		m := &c.waiting[n]
+	n, bytes, room := 0, 0, pub.heldRoom()
+	for ; n < min(len(pub.waiting), wire.MaxWindow); n++ {
+		m := &pub.waiting[n]
 		if m.heldID() != 0 {
 			held++
 		}
@@ -261,93 +270,93 @@ func (c *Conn) takeMessages(released []uint16) []message {
 		}
 		bytes += m.size()
 	}
-	taken := c.waiting[:n:n]
-	c.waiting, c.waitingBytes = c.waiting[n:], c.waitingBytes-bytes
-	if len(c.waiting) == 0 {
-		c.waiting = nil
+	taken := pub.waiting[:n:n]
+	pub.waiting, pub.waitingBytes = pub.waiting[n:], pub.waitingBytes-bytes
+	if len(pub.waiting) == 0 {
+		pub.waiting = nil
 	}
 	return taken
 }
 
 // release returns what the PUBCOMP must say. An id that is not held was either released before, and the client
 // missed the answer, or its message was refused. Some clients report only the PUBCOMP to their programs.
-func (c *Conn) release(id uint16) *mqtt.Error {
-	before := len(c.held)
-	c.held = slices.DeleteFunc(c.held, func(h wire.MQTTHeld) bool { return h.ID == id })
-	if len(c.held) == before && c.refusedSome && c.writer.Version == mqtt.V5 {
+func (pub *publisher) release(id uint16) *mqtt.Error {
+	before := len(pub.held)
+	pub.held = slices.DeleteFunc(pub.held, func(h wire.MQTTHeld) bool { return h.ID == id })
+	if len(pub.held) == before && pub.refusedSome && pub.writer.Version == mqtt.V5 {
 		return mqtt.Errorf(mqtt.UnknownID, "no message is held under packet id %d: it was refused, or has been released before", id)
 	}
 	return nil
 }
 
 // stored acknowledges all that a committed command has done.
-func (c *Conn) stored(cmd *command, replies []wire.Reply) {
+func (pub *publisher) stored(cmd *command, replies []wire.Reply) {
 	for _, id := range cmd.released {
-		unknown := c.release(id)
-		if !c.wasReused(id) {
-			c.complete(mqtt.PubComp, id, unknown)
+		unknown := pub.release(id)
+		if !pub.wasReused(id) {
+			pub.complete(mqtt.PubComp, id, unknown)
 		}
 	}
 	for i := range cmd.messages {
 		m := &cmd.messages[i]
 		if m.heldID() != 0 {
-			delete(c.unstored, m.id)
+			delete(pub.unstored, m.id)
 		}
 		if m.refusal == nil {
 			if replies[0].Result == wire.Refused {
-				c.refuseMessage(m, m.Topic, c.refusalOf(m, &replies[0]))
+				pub.refuseMessage(m, m.Topic, pub.refusalOf(m, &replies[0]))
 			}
 			replies = replies[1:]
 		}
-		c.acknowledge(m)
+		pub.acknowledge(m)
 	}
 	clear(cmd.messages) // those that still wait share their array
-	if len(c.waiting) == 0 {
-		c.unstored = nil
+	if len(pub.waiting) == 0 {
+		pub.unstored = nil
 	}
 }
 
-func (c *Conn) refusalOf(m *message, reply *wire.Reply) *mqtt.Error {
+func (pub *publisher) refusalOf(m *message, reply *wire.Reply) *mqtt.Error {
 	switch reply.Offset {
 	case wire.RefusedForbidden:
-		return c.forbidden(m.Topic)
+		return pub.forbidden(m.Topic)
 	case wire.RefusedMQTTRetained:
-		return mqtt.Errorf(mqtt.OverQuota, "the retained messages of %q, or of the cluster, have no room for one on %q", c.config.Name, m.Topic)
+		return mqtt.Errorf(mqtt.OverQuota, "the retained messages of %q, or of the cluster, have no room for one on %q", pub.config.Name, m.Topic)
 	case wire.RefusedMQTTTag:
 		return mqtt.Errorf(mqtt.Unsupported, "%s %d is that of another message, or is below the session's highest %d, so that it may be", tagProperty, m.tag, wire.MaxMQTTTags)
 	}
-	return mqtt.Errorf(mqtt.OverQuota, "topic %q is new, and the cluster or %q has as many topics as it may", m.Topic, c.config.Name)
+	return mqtt.Errorf(mqtt.OverQuota, "topic %q is new, and the cluster or %q has as many topics as it may", m.Topic, pub.config.Name)
 }
 
-func (c *Conn) acknowledge(m *message) {
+func (pub *publisher) acknowledge(m *message) {
 	switch {
-	case m.refusal != nil && !c.canRefuse(m):
+	case m.refusal != nil && !pub.canRefuse(m):
 		if m.qos > 0 {
-			c.leaveUnanswered(m) // its command may have stored later messages
+			pub.leaveUnanswered(m) // its command may have stored later messages
 		}
 		if !m.again {
-			c.dropUnacknowledged()
-			c.end(m.refusal)
+			pub.dropUnacknowledged()
+			pub.owner.end(m.refusal)
 		}
 		return
 	case m.refusal != nil:
-		c.refusedSome = c.refusedSome || m.qos == 2
+		pub.refusedSome = pub.refusedSome || m.qos == 2
 	case m.qos == 2:
-		c.held = append(c.held, m.held())
+		pub.held = append(pub.held, m.held())
 	}
 	switch m.qos {
 	case 1:
-		c.complete(mqtt.PubAck, m.id, m.refusal)
+		pub.complete(mqtt.PubAck, m.id, m.refusal)
 	case 2:
-		c.out.Write = c.writer.Ack(c.out.Write, mqtt.PubRec, m.id, m.refusal)
+		pub.out.Write = pub.writer.Ack(pub.out.Write, mqtt.PubRec, m.id, m.refusal)
 	}
 }
 
 // dropUnacknowledged forgets the waiting messages that the client will send again.
-func (c *Conn) dropUnacknowledged() {
-	c.waiting = slices.DeleteFunc(c.waiting, func(m message) bool {
+func (pub *publisher) dropUnacknowledged() {
+	pub.waiting = slices.DeleteFunc(pub.waiting, func(m message) bool {
 		if m.qos > 0 {
-			c.waitingBytes -= m.size()
+			pub.waitingBytes -= m.size()
 		}
 		return m.qos > 0
 	})

@@ -149,7 +149,7 @@ func TestAPublishAfterItsPubrelIsANewMessage(t *testing.T) {
 	for _, publish := range [][]byte{r.message(2, 100), r.repeat(2, 100)} {
 		next := newRig(t, mqtt.V5)
 		next.send(next.Connect("c", true, 0), publish)
-		next.grant(wire.MQTTSession{Present: true, Held: slices.Clone(r.held)})
+		next.grant(wire.MQTTSession{Present: true, Held: slices.Clone(r.pub.held)})
 		if _, writes := next.commit(); writes != 1 {
 			t.Fatal("the message is lost")
 		}

@@ -39,27 +39,16 @@ type recall struct {
 	clockOffset int64
 }
 
-// checkRetained says why a message cannot be retained, or returns nil.
-func (c *Conn) checkRetained(m *message) *mqtt.Error {
-	switch size := m.size() - messageOverhead; {
-	case c.config.IsCommand(m.Topic):
-		return mqtt.Errorf(mqtt.NotAuthorized, "a command on %q may not be retained, since it would run again at each subscription; it waits for its gateway without that", m.Topic)
-	case size > wire.MaxMQTTRetained:
-		return mqtt.Errorf(mqtt.OverQuota, "a retained message of %d bytes, and the limit is %d", size, wire.MaxMQTTRetained)
-	}
-	return nil
-}
-
 // beginRecall follows a SUBSCRIBE that was committed at a number of the session's group.
-func (c *Conn) beginRecall(trunk *subscription, commit wire.Commit) {
-	if c.config.IsCommand(trunk.prefix) || trunk.isShare() {
+func (sub *subscriber) beginRecall(trunk *subscription, commit wire.Commit) {
+	if sub.config.IsCommand(trunk.prefix) || trunk.isShare() {
 		return
 	}
-	for _, s := range c.family(trunk) {
-		s.recall = &recall{usedAt: c.now}
+	for _, s := range sub.list.family(trunk) {
+		s.recall = &recall{usedAt: sub.now}
 		switch {
 		case len(s.positions) == 0:
-		case c.elsewhere(s):
+		case sub.elsewhere(s):
 			s.retainedThrough = noMark
 		default:
 			s.retainedThrough = commit
@@ -73,36 +62,36 @@ func (s *subscription) meetsRetained(r *wire.Record) bool {
 }
 
 // hasRetain reports whether the message for a record from the log has RETAIN.
-func (c *Conn) hasRetain(s *subscription, r *wire.Record) bool {
+func (sub *subscriber) hasRetain(s *subscription, r *wire.Record) bool {
 	recalls := func(other *subscription) bool {
-		return other.meetsRetained(r) && (other == s || c.alsoFor(s, other, r))
+		return other.meetsRetained(r) && (other == s || sub.alsoFor(s, other, r))
 	}
-	return r.Headers.IsMQTTRetained() && (slices.ContainsFunc(c.list, recalls) && len(r.Payload) > 0 || c.anyHas(mqtt.OptionRetainAsPublished, s, r))
+	return r.Headers.IsMQTTRetained() && (slices.ContainsFunc(sub.list, recalls) && len(r.Payload) > 0 || sub.anyHas(mqtt.OptionRetainAsPublished, s, r))
 }
 
 // sendRetained goes on with the recalls in a group, and reports whether all are finished.
-func (c *Conn) sendRetained(group int) (finished bool) {
+func (sub *subscriber) sendRetained(group int) (finished bool) {
 	finished = true
-	for _, s := range c.list {
+	for _, s := range sub.list {
 		if s.recall == nil || s.group != group || !s.reading || !s.started {
 			continue
 		}
-		c.mergePages(slices.DeleteFunc(c.family(s), func(s *subscription) bool {
-			return s.recall == nil || s.lacksPage() && c.wakeAt(s.recall.usedAt+mergePatience)
+		sub.mergePages(slices.DeleteFunc(sub.list.family(s), func(s *subscription) bool {
+			return s.recall == nil || s.lacksPage() && sub.wakeAt(s.recall.usedAt+mergePatience)
 		}))
-		if r := s.recall; r != nil && s.lacksPage() && c.mayAsk(&r.query, true, true) {
-			r.page.Dated = c.groups.Count > 1
+		if r := s.recall; r != nil && s.lacksPage() && sub.mayAsk(&r.query, true, true) {
+			r.page.Dated = sub.groups.Count > 1
 			q := wire.MQTTRetainedQuery{ReadsAfter: s.sentThrough(), MaxBytes: wire.MaxMQTTRetained, Merges: r.page.Dated, Filter: s.Filter, After: r.page.Next}
 			if r.shared {
-				q.ReadsAfter = c.othersThrough(s)
+				q.ReadsAfter = sub.othersThrough(s)
 			} else if len(s.positions) == 0 {
 				q.ReadsAfter = noMark // see standins.go
 			}
-			if c.config.Gateway {
+			if sub.config.Gateway {
 				q.MaxBytes = gatewayBytes
 			}
-			c.out.Queries = append(c.out.Queries, Query{c.send(&r.query), group, q})
-			c.wakeAt(c.now + answerPatience)
+			sub.out.Queries = append(sub.out.Queries, Query{sub.send(&r.query), group, q})
+			sub.wakeAt(sub.now + answerPatience)
 		}
 		finished = finished && s.recall == nil
 	}
@@ -112,43 +101,43 @@ func (c *Conn) sendRetained(group int) (finished bool) {
 func (s *subscription) lacksPage() bool { return len(s.recall.page.Messages) == 0 && !s.recall.whole }
 
 // mergePages sends one message for each topic in a subscription's pages from several groups, until one of those needs its next page.
-func (c *Conn) mergePages(branches []*subscription) {
+func (sub *subscriber) mergePages(branches []*subscription) {
 	for len(branches) > 0 && !slices.ContainsFunc(branches, (*subscription).lacksPage) {
 		from, r := nextRetained(branches)
-		if from != nil && !c.sendRecalled(from, r) {
+		if from != nil && !sub.sendRecalled(from, r) {
 			return
 		}
 		if len(branches) > 1 {
-			c.wakeAt(c.now + 1) // another group may have had its turn already
+			sub.wakeAt(sub.now + 1) // another group may have had its turn already
 		}
 		if from == nil {
-			c.endRecalls(branches)
+			sub.endRecalls(branches)
 			return
 		}
 		for _, s := range branches {
 			// Messages from before format 6 have no time, so none is known to replace another.
 			if page := &s.recall.page; len(page.Messages) > 0 && bytes.Equal(page.Messages[0].Topic, r.Topic) && (s == from || r.Time != 0) {
-				page.Messages, s.recall.usedAt = page.Messages[1:], c.now
+				page.Messages, s.recall.usedAt = page.Messages[1:], sub.now
 			}
 		}
 	}
 }
 
-func (c *Conn) endRecalls(branches []*subscription) {
-	again := slices.ContainsFunc(branches, func(s *subscription) bool { return s.isNew && c.othersThrough(s) > s.sentThrough() })
+func (sub *subscriber) endRecalls(branches []*subscription) {
+	again := slices.ContainsFunc(branches, func(s *subscription) bool { return s.isNew && sub.othersThrough(s) > s.sentThrough() })
 	for _, s := range branches {
 		if again && !s.recall.shared && s.recall.lost == nil {
-			s.recall = &recall{shared: true, usedAt: c.now}
+			s.recall = &recall{shared: true, usedAt: sub.now}
 		} else {
 			s.recall = nil
-			c.makeUpForGaps(s)
+			sub.makeUpForGaps(s)
 		}
 	}
 }
 
 // willShare reports whether a subscription has yet to come to a record, and will then not send it.
-func (c *Conn) willShare(s *subscription, r *wire.Record) bool {
-	return r.Commit > s.sentThrough() && (c.hadBefore(s, r) || slices.ContainsFunc(c.list, func(other *subscription) bool { return c.hasSent(other, s, r) }))
+func (sub *subscriber) willShare(s *subscription, r *wire.Record) bool {
+	return r.Commit > s.sentThrough() && (sub.hadBefore(s, r) || slices.ContainsFunc(sub.list, func(other *subscription) bool { return sub.hasSent(other, s, r) }))
 }
 
 // nextRetained returns the newest message on the first topic that is left in any page, and whose page that is; or nil.
@@ -162,30 +151,30 @@ func nextRetained(branches []*subscription) (from *subscription, next *wire.Reco
 }
 
 // sendRecalled sends a retained message, unless it is not for the client. It reports false if the message must wait.
-func (c *Conn) sendRecalled(s *subscription, r *wire.Record) bool {
-	left := time.Duration(int64(r.Expiry)-s.recall.clockOffset-c.now.Milliseconds()) * time.Millisecond
-	if len(r.Payload) == 0 || r.Expiry != 0 && left <= 0 || !c.isFor(s, r) {
+func (sub *subscriber) sendRecalled(s *subscription, r *wire.Record) bool {
+	left := time.Duration(int64(r.Expiry)-s.recall.clockOffset-sub.now.Milliseconds()) * time.Millisecond
+	if len(r.Payload) == 0 || r.Expiry != 0 && left <= 0 || !sub.isFor(s, r) {
 		return true
 	}
-	if s.recall.lost != nil && !s.recall.lost.has(r.Commit) || s.recall.shared && !c.willShare(s, r) {
+	if s.recall.lost != nil && !s.recall.lost.has(r.Commit) || s.recall.shared && !sub.willShare(s, r) {
 		return true
 	}
 	r.Expires = int64(r.Expiry) // only whether it is 0 matters
 	if len(s.positions) == 0 && r.Commit > s.sentThrough() && s.recall.lost == nil && !s.recall.shared {
-		s.keepStandIn(r, c.now+left)
+		s.keepStandIn(r, sub.now+left)
 		return true
 	}
 	needsAck := s.Options&mqtt.OptionQoS > 0
-	if needsAck && c.sendRoom() <= 0 || c.owesRelease(s.group) {
+	if needsAck && sub.sendRoom() <= 0 || sub.owesRelease(s.group) {
 		return false
 	}
-	m := mqtt.Message{Retain: s.recall.lost == nil || c.hasRetain(s, r)} // after a loss it stands in for a record
+	m := mqtt.Message{Retain: s.recall.lost == nil || sub.hasRetain(s, r)} // after a loss it stands in for a record
 	if needsAck {
-		m.ID = c.newID(s, r.Commit)
+		m.ID = sub.newID(s, r.Commit)
 	}
-	if fits, _ := c.write(s, &m, r, about{left: left}); !fits {
-		c.out.Missed[missedTooLarge]++
-		c.miss(s, fmt.Sprintf("the retained message on %q is larger than the client's maximum packet size", r.Topic))
+	if fits, _ := sub.write(s, &m, r, about{left: left}); !fits {
+		sub.out.Missed[missedTooLarge]++
+		sub.miss(s, fmt.Sprintf("the retained message on %q is larger than the client's maximum packet size", r.Topic))
 	}
 	if r.Commit > s.sentThrough() && len(s.recalled) < maxRecalled {
 		s.recalled = append(s.recalled, r.Commit)
@@ -193,21 +182,19 @@ func (c *Conn) sendRecalled(s *subscription, r *wire.Record) bool {
 	return true
 }
 
-// Queried takes the answer to one of Effects.Queries, or nil if there was none, and the expiry clock of its group. It keeps none of the answer.
-func (c *Conn) Queried(now time.Duration, id uint64, a *wire.Answer, expiryClock uint64) {
-	c.now = now
-	i := slices.IndexFunc(c.list, func(s *subscription) bool { return s.recall != nil && s.recall.query.id == id })
+func (sub *subscriber) takeRetained(id uint64, a *wire.Answer, expiryClock uint64) {
+	i := slices.IndexFunc(sub.list, func(s *subscription) bool { return s.recall != nil && s.recall.query.id == id })
 	if i < 0 {
 		return
 	}
-	s := c.list[i]
+	s := sub.list[i]
 	page := wire.MQTTRetainedPage{Dated: s.recall.page.Dated}
 	// A primary may have been deposed, or may apply an entry later than the backup that served its records.
-	if a == nil || a.Result != wire.OK || a.Commit < max(s.from, s.taken, c.highestSent[s.group]) || page.Decode(slices.Clone(a.MQTT)) != nil {
-		s.recall.query = request{at: now + retryPause}
+	if a == nil || a.Result != wire.OK || a.Commit < max(s.from, s.taken, sub.highestSent[s.group]) || page.Decode(slices.Clone(a.MQTT)) != nil {
+		s.recall.query = request{at: sub.now + retryPause}
 		return
 	}
-	*s.recall = recall{page: page, whole: page.Next == "", shared: s.recall.shared, lost: s.recall.lost, usedAt: now, clockOffset: int64(expiryClock) - now.Milliseconds()}
+	*s.recall = recall{page: page, whole: page.Next == "", shared: s.recall.shared, lost: s.recall.lost, usedAt: sub.now, clockOffset: int64(expiryClock) - sub.now.Milliseconds()}
 	if len(s.positions) > 0 && s.recall.lost == nil {
 		s.unkeptThrough = a.Commit
 	}

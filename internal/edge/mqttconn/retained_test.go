@@ -85,7 +85,7 @@ func TestEachSubscriptionWithAnIdentifierGetsItsOwnCopy(t *testing.T) {
 		}
 	}
 	var stored wire.MQTTSession
-	if err := stored.Decode((&wire.MQTTSession{Subscriptions: r.current()}).Append(nil)); err != nil || stored.Subscriptions[0].ID != 300 {
+	if err := stored.Decode((&wire.MQTTSession{Subscriptions: r.sub.list.current()}).Append(nil)); err != nil || stored.Subscriptions[0].ID != 300 {
 		t.Errorf("a session would keep %+v: %v", stored, err)
 	}
 	got := r.got
@@ -121,7 +121,7 @@ func TestRecordsWithRetainComeOnceOnOverlappingFilters(t *testing.T) {
 	r := recallingRig(t)
 	r.holdsQueries = false
 	r.addSubscription("own/a", 0)
-	r.list[0].from, r.list[0].at.After, r.fetches[0].After = 0, 0, 0 // both have a backlog from before the SUBSCRIBE, which is number 9
+	r.sub.list[0].from, r.sub.list[0].at.After, r.fetches[0].After = 0, 0, 0 // both have a backlog from before the SUBSCRIBE, which is number 9
 	r.deliverTo(1, wire.Delivery{}, retainedRecord(2, "own/a"), retainedRecord(3, "own/a"))
 	r.deliverTo(2, wire.Delivery{}, retainedRecord(2, "own/a"), retainedRecord(3, "own/a"))
 	got := r.got

@@ -20,36 +20,36 @@ type review struct {
 }
 
 // askReview reads the record of a delivery. If it is for a PUBREL, it also reads those that are ready behind it.
-func (c *Conn) askReview(first *outgoing) {
-	r, s := &c.review, first.sender
-	if r.request.id != 0 || !c.wakeAt(r.request.at) {
+func (sub *subscriber) askReview(first *outgoing) {
+	r, s := &sub.review, first.sender
+	if r.request.id != 0 || !sub.wakeAt(r.request.at) {
 		return
 	}
-	c.lastReader++
-	r.reader = c.lastReader
+	sub.lastReader++
+	r.reader = sub.lastReader
 	if first.awaitsRecord() {
 		s = first.sources[0]
 	}
 	through := first.Commit
 	r.deliveries = []*outgoing{first}
-	for _, o := range c.outgoing[slices.Index(c.outgoing, first)+1:] {
+	for _, o := range sub.outgoing[slices.Index(sub.outgoing, first)+1:] {
 		if !o.awaitsRelease() {
 			continue
 		}
-		if first.awaitsRecord() || o.sender != s || o.Commit < through || !c.isFinal(o) {
+		if first.awaitsRecord() || o.sender != s || o.Commit < through || !sub.isFinal(o) {
 			break
 		}
 		r.deliveries, through = append(r.deliveries, o), o.Commit
 	}
-	m := wire.Fetch{ID: c.send(&r.request), Until: through, AtLeast: through, MaxBytes: gatewayBytes, Onward: true, Prefix: s.prefix, Filter: c.narrowing(s)}
+	m := wire.Fetch{ID: sub.send(&r.request), Until: through, AtLeast: through, MaxBytes: gatewayBytes, Onward: true, Prefix: s.prefix, Filter: s.narrowing()}
 	m.SetPlace(s.placeAt(first.Commit - 1))
-	c.out.Fetches = append(c.out.Fetches, Fetch{r.reader, s.group, m, int(c.writer.MaxSize)})
+	sub.out.Fetches = append(sub.out.Fetches, Fetch{r.reader, s.group, m, int(sub.writer.MaxSize)})
 }
 
 // reviewed takes the answer. A command whose record has gone is treated as one that has ended.
-func (c *Conn) reviewed(m *wire.Delivery, records []byte) {
-	deliveries, age := c.review.deliveries, c.now-c.review.request.at
-	c.out.Stopped, c.review = append(c.out.Stopped, c.review.reader), review{} // the next may be of another group
+func (sub *subscriber) reviewed(m *wire.Delivery, records []byte) {
+	deliveries, age := sub.review.deliveries, sub.now-sub.review.request.at
+	sub.out.Stopped, sub.review = append(sub.out.Stopped, sub.review.reader), review{} // the next may be of another group
 	var permitted []wire.Record
 	var r wire.Record
 	for err := error(nil); len(records) > 0 && err == nil; {
@@ -60,11 +60,11 @@ func (c *Conn) reviewed(m *wire.Delivery, records []byte) {
 	}
 	switch first := deliveries[0]; {
 	case m.Result == wire.RetryLater || m.Result == wire.OK && m.Through < first.Commit:
-		c.review.request.at = c.now + retryPause
+		sub.review.request.at = sub.now + retryPause
 	case first.awaitsRecord():
-		c.publishAgain(first, permitted, age, m.View)
+		sub.publishAgain(first, permitted, age, m.View)
 	case m.Result != wire.OK:
-		c.dismiss(mqtt.Errorf(mqtt.Unavailable, "reading a command again was answered %v", m.Result))
+		sub.owner.dismiss(mqtt.Errorf(mqtt.Unavailable, "reading a command again was answered %v", m.Result))
 	default:
 		for _, o := range deliveries {
 			if !o.unjudged || o.Commit > m.Through {
@@ -78,19 +78,19 @@ func (c *Conn) reviewed(m *wire.Delivery, records []byte) {
 }
 
 // publishAgain takes what a delivery's first source has read, which is its record or nothing. After a PUBREC, only the PUBREL can follow.
-func (c *Conn) publishAgain(o *outgoing, found []wire.Record, age time.Duration, view wire.ViewID) {
+func (sub *subscriber) publishAgain(o *outgoing, found []wire.Record, age time.Duration, view wire.ViewID) {
 	s := o.sources[0]
 	if o.sources = o.sources[1:]; len(found) > 0 && found[0].Commit == o.Commit {
 		r, left := &found[0], found[0].Age(age)
 		if o.Received {
 			o.sources, o.stage, o.unproven = nil, received, true
-			c.noteRecord(o, s, r, left)
+			sub.noteRecord(o, s, r, left)
 			return
 		}
-		m := mqtt.Message{ID: o.ID, ExactlyOnce: true, Dup: !o.retried, Retain: c.hasRetain(s, r)}
-		if fits, _ := c.write(s, &m, r, about{left: left, view: view}); fits {
+		m := mqtt.Message{ID: o.ID, ExactlyOnce: true, Dup: !o.retried, Retain: sub.hasRetain(s, r)}
+		if fits, _ := sub.write(s, &m, r, about{left: left, view: view}); fits {
 			o.sources = nil
-			c.noteRecord(o, s, r, left)
+			sub.noteRecord(o, s, r, left)
 			return
 		}
 	}
@@ -98,8 +98,8 @@ func (c *Conn) publishAgain(o *outgoing, found []wire.Record, age time.Duration,
 	case o.awaitsRecord():
 	case o.retried:
 		o.unproven = true
-		c.finishDelivery(o, &mqtt.Packet{ID: o.ID, Reason: mqtt.OverQuota})
+		sub.finishDelivery(o, &mqtt.Packet{ID: o.ID, Reason: mqtt.OverQuota})
 	default:
-		c.releaseUnread(o)
+		sub.releaseUnread(o)
 	}
 }

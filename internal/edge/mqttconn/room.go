@@ -72,7 +72,7 @@ func (r *Room) hasUnder(bytes int) bool {
 
 // countBytes brings the room up to date, and says if the connection has too much.
 func (c *Conn) countBytes() *mqtt.Error {
-	from, to := c.counted, max(0, c.waitingBytes+len(c.partial)-ownBytes)
+	from, to := c.counted, max(0, c.publisher.bytesWaiting()+len(c.partial)-ownBytes)
 	if from == to {
 		return nil
 	}
@@ -83,7 +83,7 @@ func (c *Conn) countBytes() *mqtt.Error {
 	case largest != nil:
 		largest.config.PushedOut()
 	}
-	if c.waitingBytes > MaxBuffered {
+	if c.publisher.bytesWaiting() > MaxBuffered {
 		return mqtt.Errorf(mqtt.TooManyInFlight, "%d MiB of messages wait for the client to release earlier ones; keep fewer in flight", MaxBuffered>>20)
 	}
 	return nil
@@ -93,7 +93,7 @@ func (c *Conn) countBytes() *mqtt.Error {
 func (c *Conn) GiveWay(now time.Duration) {
 	c.now = now
 	if !c.deaf {
-		c.dropUnacknowledged()
+		c.publisher.dropUnacknowledged()
 		c.end(errNoMemory)
 	}
 }

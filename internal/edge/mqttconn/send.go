@@ -38,40 +38,40 @@ func (s *subscription) next() wire.Commit {
 
 // awaits reports whether other subscriptions' records must keep their order with this one's. One whose position
 // a full disk cannot make is not waited for long, since reading the others may be what frees the disk.
-func (c *Conn) awaits(s *subscription) bool {
+func (sub *subscriber) awaits(s *subscription) bool {
 	if s.ended || s.deferred {
 		return false
 	}
-	return s.reading && s.started || s.granted && !c.config.ReadsFull() || !c.wakeAt(s.began+startPatience)
+	return s.reading && s.started || s.granted && !sub.config.ReadsFull() || !sub.wakeAt(s.began+startPatience)
 }
 
 // sendInTurn sends the records of every group, and returns what sendInOrder does for each.
 // Another group goes first after each one that has sent some, or a busy group would take all the client's window.
-func (c *Conn) sendInTurn() (left []wire.Commit) {
-	count := max(1, int(c.groups.Count))
-	if c.highestSent == nil {
-		c.highestSent = make([]wire.Commit, count)
+func (sub *subscriber) sendInTurn() (left []wire.Commit) {
+	count := max(1, int(sub.groups.Count))
+	if sub.highestSent == nil {
+		sub.highestSent = make([]wire.Commit, count)
 	}
-	c.left = slices.Grow(c.left[:0], count)[:count]
-	for i, first := 0, c.turn; i < count; i++ {
+	sub.left = slices.Grow(sub.left[:0], count)[:count]
+	for i, first := 0, sub.turn; i < count; i++ {
 		group := (first + i) % count
-		before := c.highestSent[group]
-		if c.left[group] = c.sendInOrder(group); c.highestSent[group] != before {
-			c.turn = group + 1
+		before := sub.highestSent[group]
+		if sub.left[group] = sub.sendInOrder(group); sub.highestSent[group] != before {
+			sub.turn = group + 1
 		}
 	}
-	return c.left
+	return sub.left
 }
 
 // sendInOrder merges a group's subscriptions' records by commit number. Of two that have the same record, one that has
 // a gap to tell of sends it. It returns the commit number of the first record which is left, or 0.
-func (c *Conn) sendInOrder(group int) (left wire.Commit) {
-	if !c.sendRetained(group) {
+func (sub *subscriber) sendInOrder(group int) (left wire.Commit) {
+	if !sub.sendRetained(group) {
 		return 0
 	}
 	for {
 		var first *subscription
-		for _, s := range c.list {
+		for _, s := range sub.list {
 			if s.group == group && s.reading && len(s.records) > 0 && (first == nil || s.next() < first.next() || s.next() == first.next() && s.gap.open) {
 				first = s
 			}
@@ -80,50 +80,50 @@ func (c *Conn) sendInOrder(group int) (left wire.Commit) {
 			return 0
 		}
 		through, before := wire.Commit(math.MaxUint64), len(first.records)
-		for _, s := range c.list {
+		for _, s := range sub.list {
 			switch {
 			case s == first || s.group != group || s.isShare() || first.isShare():
-			case c.awaits(s):
+			case sub.awaits(s):
 				through = min(through, s.next())
 			case s.deferred && !s.ended:
-				through = min(through, c.lastInherited(group))
+				through = min(through, sub.lastInherited(group))
 			}
 		}
-		if c.sendRecords(first, through); len(first.records) == before {
-			if c.outgoingFor(first, first.next()) != nil {
-				c.reserveAhead(group)
+		if sub.sendRecords(first, through); len(first.records) == before {
+			if sub.outgoingFor(first, first.next()) != nil {
+				sub.reserveAhead(group)
 			}
 			return first.next()
 		}
 	}
 }
 
-func (c *Conn) sendRecords(s *subscription, through wire.Commit) {
+func (sub *subscriber) sendRecords(s *subscription, through wire.Commit) {
 	var r wire.Record
 	for len(s.records) > 0 {
 		rest, err := r.NextStamped(s.records)
 		if err != nil {
-			c.dismiss(mqtt.Errorf(mqtt.Unsupported, "reading %q: %v", s.prefix, err))
+			sub.owner.dismiss(mqtt.Errorf(mqtt.Unsupported, "reading %q: %v", s.prefix, err))
 			return
 		}
 		permitted := r.IsPermittedCommand()
-		left := r.Age(c.now - s.askedAt)
+		left := r.Age(sub.now - s.askedAt)
 		switch {
 		case r.Commit > through:
 			return
-		case !c.isFor(s, &r), c.share(s, &r):
+		case !sub.isFor(s, &r), sub.share(s, &r):
 		case r.Withheld() && permitted:
-			c.GiveBack(s.reader) // reading it again tells the log that the position will pass a notice
+			sub.giveBack(s.reader) // reading it again tells the log that the position will pass a notice
 			return
-		case c.resumeDelivery(s, &r, left):
+		case sub.resumeDelivery(s, &r, left):
 		case r.Withheld():
-		case c.awaitsID(s, &r), !c.checked(s.ticket), (c.sendRoom() <= 0 || s.isOvertaken()) && c.needsAck(s, &r):
+		case sub.awaitsID(s, &r), !sub.checks.checked(s.ticket), (sub.sendRoom() <= 0 || s.isOvertaken()) && sub.needsAck(s, &r):
 			return
-		case c.awaitsQueue(s, &r):
+		case sub.awaitsQueue(s, &r):
 			return
-		case !c.sendRecord(s, &r, left):
-			c.out.Missed[missedTooLarge]++
-			c.miss(s, fmt.Sprintf("record %d is larger than the client's maximum packet size", r.Commit))
+		case !sub.sendRecord(s, &r, left):
+			sub.out.Missed[missedTooLarge]++
+			sub.miss(s, fmt.Sprintf("record %d is larger than the client's maximum packet size", r.Commit))
 		}
 		s.records, s.taken = rest, r.Commit
 	}
@@ -131,13 +131,15 @@ func (c *Conn) sendRecords(s *subscription, through wire.Commit) {
 }
 
 // isFor reports whether a subscription delivers a record. Another group's sessions have numbers of their own.
-func (c *Conn) isFor(s *subscription, r *wire.Record) bool {
-	wrote := s.noLocal() && !c.elsewhere(s) && (r.Session == c.session || slices.Contains(c.writers, r.Session))
+func (sub *subscriber) isFor(s *subscription, r *wire.Record) bool {
+	wrote := s.noLocal() && !sub.elsewhere(s) && (r.Session == sub.conn.session || slices.Contains(sub.writers, r.Session))
 	return !wrote && bytes.HasPrefix(r.Topic, s.prefix) && s.share.Has(r.Credential) && mqtt.Matches(s.match, r.Topic)
 }
 
 // needsAck reports whether any subscription that a record is for is at QoS 1.
-func (c *Conn) needsAck(s *subscription, r *wire.Record) bool { return c.anyHas(mqtt.OptionQoS, s, r) }
+func (sub *subscriber) needsAck(s *subscription, r *wire.Record) bool {
+	return sub.anyHas(mqtt.OptionQoS, s, r)
+}
 
 func (s *subscription) await(m sent) {
 	m.after, m.number = s.taken, s.awaited
@@ -150,69 +152,69 @@ func (s *subscription) isOvertaken() bool {
 	return len(s.unacknowledged) > 0 && int(s.awaited-s.unacknowledged[0].number)-len(s.unacknowledged) >= maxOvertaken
 }
 
-func (c *Conn) watchOverdue(s *subscription) {
+func (sub *subscriber) watchOverdue(s *subscription) {
 	if !s.isOvertaken() {
 		s.overdueAt = 0
 		return
 	}
-	s.overdueAt = cmp.Or(s.overdueAt, c.now+overduePatience)
-	if c.wakeAt(s.overdueAt) {
-		c.dismiss(mqtt.Errorf(mqtt.ProtocolError, "the client has not acknowledged record %d, though it has %d later ones", s.unacknowledged[0].commit, maxOvertaken))
+	s.overdueAt = cmp.Or(s.overdueAt, sub.now+overduePatience)
+	if sub.wakeAt(s.overdueAt) {
+		sub.owner.dismiss(mqtt.Errorf(mqtt.ProtocolError, "the client has not acknowledged record %d, though it has %d later ones", s.unacknowledged[0].commit, maxOvertaken))
 	}
 }
 
 // expectRepeats notes which of a new subscription's records an earlier connection may have sent: any that was committed
 // before the CONNECT. If they are in another group, whose numbers differ, it is any until a read has caught up.
-func (c *Conn) expectRepeats(s *subscription) {
+func (sub *subscriber) expectRepeats(s *subscription) {
 	switch {
 	case len(s.positions) == 0:
-	case c.elsewhere(s):
+	case sub.elsewhere(s):
 		s.repeatsThrough = noMark
 	default:
-		s.repeatsThrough = wire.Commit(c.session)
+		s.repeatsThrough = wire.Commit(sub.conn.session)
 	}
 }
 
 // sendRecord reports false if the record is too large for the client. left is how long it lasts, if it has an expiry.
-func (c *Conn) sendRecord(s *subscription, r *wire.Record, left time.Duration) (fits bool) {
-	m := mqtt.Message{Dup: r.Commit <= max(s.repeatsThrough, c.highestSent[s.group])}
-	o := c.outgoingFor(s, r.Commit)
+func (sub *subscriber) sendRecord(s *subscription, r *wire.Record, left time.Duration) (fits bool) {
+	m := mqtt.Message{Dup: r.Commit <= max(s.repeatsThrough, sub.highestSent[s.group])}
+	o := sub.outgoingFor(s, r.Commit)
 	if o != nil {
 		m.ID, m.ExactlyOnce = o.ID, true
-	} else if c.needsAck(s, r) {
-		m.ID = c.newID(s, r.Commit)
+	} else if sub.needsAck(s, r) {
+		m.ID = sub.newID(s, r.Commit)
 	}
-	m.Retain = c.hasRetain(s, r)
+	m.Retain = sub.hasRetain(s, r)
 	// An answer's records are all of one view.
-	fits, tells := c.write(s, &m, r, about{left: left, view: s.at.View, gap: s.gap.open})
+	fits, tells := sub.write(s, &m, r, about{left: left, view: s.at.View, gap: s.gap.open})
 	if !fits {
 		return false
 	}
 	if m.ExactlyOnce {
-		c.beginDelivery(o, s, r, left)
+		sub.beginDelivery(o, s, r, left)
 	}
 	if r.Binding {
-		c.noteExpiry(c.now + left)
+		sub.noteExpiry(sub.now + left)
 	}
-	if r.Expired && c.writer.Version != mqtt.V5 {
-		c.out.Missed[missedExpiry]++
+	if r.Expired && sub.writer.Version != mqtt.V5 {
+		sub.out.Missed[missedExpiry]++
 	}
 	if tells {
 		s.told(m.ID)
 	}
-	c.noteSent(s, r)
+	sub.noteSent(s, r)
 	return true
 }
 
 // noteExpiry follows a packet that must not arrive after a time.
-func (c *Conn) noteExpiry(at time.Duration) {
-	if at < cmp.Or(c.out.Expires, Never) {
-		c.out.Expires = at
+func (sub *subscriber) noteExpiry(at time.Duration) {
+	if at < cmp.Or(sub.out.Expires, Never) {
+		sub.out.Expires = at
 	}
 }
 
-func (c *Conn) noteSent(s *subscription, r *wire.Record) {
-	s.lastSent, c.highestSent[s.group] = r.Commit, max(c.highestSent[s.group], r.Commit)
+func (sub *subscriber) noteSent(s *subscription, r *wire.Record) {
+	s.lastSent, sub.highestSent[s.group] = r.Commit, max(sub.highestSent[s.group], r.Commit)
 }
 
 // about is what a message says beside its record.
@@ -226,7 +228,7 @@ type about struct {
 const publishOverhead = 13
 
 // write completes a message and sends it. It reports whether the client can take its size, and whether it has told of a gap.
-func (c *Conn) write(s *subscription, m *mqtt.Message, r *wire.Record, a about) (fits, tells bool) {
+func (sub *subscriber) write(s *subscription, m *mqtt.Message, r *wire.Record, a about) (fits, tells bool) {
 	topic, escaped := mqtt.EscapeTopic(r.Topic)
 	full := *m
 	full.Topic, full.Payload = topic, r.Payload
@@ -234,14 +236,14 @@ func (c *Conn) write(s *subscription, m *mqtt.Message, r *wire.Record, a about) 
 	// or tell of a gap, so those are left out if they do not fit.
 	var room [128]byte
 	var plain, numbered, all mqtt.PropertyList
-	if c.writer.Version == mqtt.V5 {
+	if sub.writer.Version == mqtt.V5 {
 		plain = propertiesOf(room[:0], r, a.left, escaped)
 		if s.ID != 0 {
 			plain = plain.Add(mqtt.Field{ID: mqtt.SubscriptionID, Number: s.ID})
 		}
 		numbered = appendOwn(plain, commitProperty, strconv.FormatUint(uint64(r.Commit), 10))
-		if c.groups.Count > 1 {
-			numbered = appendOwn(numbered, groupProperty, strconv.Itoa(c.groups.Writer(s.group, r.Commit)))
+		if sub.groups.Count > 1 {
+			numbered = appendOwn(numbered, groupProperty, strconv.Itoa(sub.groups.Writer(s.group, r.Commit)))
 		}
 		if a.view != 0 {
 			numbered = appendOwn(numbered, viewProperty, string(cursor.AppendView(nil, a.view)))
@@ -250,16 +252,16 @@ func (c *Conn) write(s *subscription, m *mqtt.Message, r *wire.Record, a about) 
 	if all = numbered; a.gap {
 		all = appendOwn(numbered, releasedProperty, "true")
 	}
-	if written := len(c.out.Write); written > 0 && cap(c.out.Write)-written < len(topic)+len(all)+len(r.Payload)+publishOverhead {
-		c.out.Write = slices.Grow(c.out.Write, min(7*written, len(s.records))) // append alone would add only a quarter each time
+	if written := len(sub.out.Write); written > 0 && cap(sub.out.Write)-written < len(topic)+len(all)+len(r.Payload)+publishOverhead {
+		sub.out.Write = slices.Grow(sub.out.Write, min(7*written, len(s.records))) // append alone would add only a quarter each time
 	}
 	for _, full.Properties = range [...]mqtt.PropertyList{all, numbered, plain} {
-		if c.out.Write, fits = c.writer.Publish(c.out.Write, &full); fits {
+		if sub.out.Write, fits = sub.writer.Publish(sub.out.Write, &full); fits {
 			break
 		}
 	}
-	if _, again := c.inFlight[m.ID]; fits && m.ID != 0 && !again {
-		c.takeWindow(m.ID)
+	if _, again := sub.inFlight[m.ID]; fits && m.ID != 0 && !again {
+		sub.takeWindow(m.ID)
 		s.await(sent{id: m.ID, commit: r.Commit})
 	}
 	return fits, fits && a.gap && len(full.Properties) == len(all)
@@ -290,15 +292,15 @@ func (s *subscription) awaits(id uint16) int {
 }
 
 // acknowledged takes a PUBACK or a PUBREC. One for an id that is not in use is a repeat, and means nothing.
-func (c *Conn) acknowledged(p *mqtt.Packet) {
-	for _, s := range c.list {
+func (sub *subscriber) acknowledged(p *mqtt.Packet) {
+	for _, s := range sub.list {
 		i := s.awaits(p.ID)
 		if i < 0 {
 			continue
 		}
 		if p.Reason.Failed() && !s.unacknowledged[i].shared {
 			why := mqtt.Errorf(p.Reason, "its commit number is %d", s.unacknowledged[i].commit)
-			c.out.Notes = append(c.out.Notes, Note{What: "a client refused a record", Why: why, ByClient: true})
+			sub.out.Notes = append(sub.out.Notes, Note{What: "a client refused a record", Why: why, ByClient: true})
 		}
 		// Most acknowledgements come in order, so it is the earlier messages that are moved.
 		copy(s.unacknowledged[1:], s.unacknowledged[:i])

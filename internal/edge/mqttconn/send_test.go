@@ -135,7 +135,7 @@ func expiring(commit wire.Commit, life time.Duration, binding bool) wire.Record 
 func TestAGatewayIsNotSentWhatExpiredWhileItWaitedAtTheEdge(t *testing.T) {
 	for _, version := range []mqtt.Version{mqtt.V311, mqtt.V5} {
 		r := listeningRig(t, 1, 10)
-		r.writer.Version, r.Version, r.sendWindow = version, version, 1
+		r.writer.Version, r.Version, r.sub.sendWindow = version, version, 1
 		r.now = time.Second // since it asked
 		r.deliverTo(1, wire.Delivery{}, expiring(11, time.Second, true), record(12, "own/a"), expiring(13, 3*time.Second, true), record(14, "own/b"))
 		r.now = 3 * time.Second

@@ -8,7 +8,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// A shared subscription is in Conn.list once for each of its shares: see wire.MQTTDeal. Every member opens all their
+// A shared subscription is in subscriber.list once for each of its shares: see wire.MQTTDeal. Every member opens all their
 // positions before its SUBACK, so that none is missing while another moves. It reads only the shares that it has been dealt.
 
 // dealEvery is how often a member asks for its shares, in case it has missed a summons.
@@ -30,51 +30,51 @@ func (s *subscription) isDealt() bool {
 	return !s.isShare() || (s.deal.Held&s.deal.Due)>>s.share.Index&1 == 1
 }
 
-func (c *Conn) mayShare() bool { return !c.config.Gateway && c.watched }
+func (sub *subscriber) mayShare() bool { return !sub.config.Gateway && sub.conn.watched }
 
-func (c *Conn) checkShared(wanted *wire.MQTTSubscription) *mqtt.Error {
+func (sub *subscriber) checkShared(wanted *wire.MQTTSubscription) *mqtt.Error {
 	switch {
 	case !wanted.IsShared():
-	case !c.mayShare():
+	case !sub.mayShare():
 		return mqtt.Errorf(mqtt.NoShared, "a shared subscription needs a consumer's credential")
-	case wanted.Options&mqtt.OptionNoLocal != 0 && !c.bridge:
+	case wanted.Options&mqtt.OptionNoLocal != 0 && !sub.conn.bridge:
 		return mqtt.Errorf(mqtt.BadFilter, "a shared subscription cannot have No Local")
 	}
 	return nil
 }
 
 // addShares adds a copy of a new subscription for each share, and returns the first.
-func (c *Conn) addShares(model *subscription) *subscription {
+func (sub *subscriber) addShares(model *subscription) *subscription {
 	deal := new(model.Deal)
-	for index, name := range model.Positions(new(wire.KeyOf(c.config.Name)), c.client) {
+	for index, name := range model.Positions(new(wire.KeyOf(sub.config.Name)), sub.conn.client) {
 		s := new(*model)
-		c.lastReader++
+		sub.lastReader++
 		s.sharing = sharing{share: wire.Share{Index: uint16(index), Count: wire.MQTTShares}, deal: deal, fromEnd: !model.stored}
-		s.reader, s.positions, s.unlisted = c.lastReader, []position{{name: name, own: true}}, true
-		c.add(s)
+		s.reader, s.positions, s.unlisted = sub.lastReader, []position{{name: name, own: true}}, true
+		sub.add(s)
 	}
-	c.resumed = true // so even a clean session stores its list
-	return c.find(model.Filter)
+	sub.resumed = true // so even a clean session stores its list
+	return sub.list.find(model.Filter)
 }
 
-// parts returns all that stands in Conn.list for one of the client's subscriptions.
-func (c *Conn) parts(s *subscription) []*subscription {
+// parts returns all that stands in subscriber.list for one of the client's subscriptions.
+func (l subscriptionList) parts(s *subscription) []*subscription {
 	if !s.isShare() {
-		return c.family(s)
+		return l.family(s)
 	}
-	return slices.DeleteFunc(slices.Clone(c.list), func(other *subscription) bool { return other.deal != s.deal })
+	return slices.DeleteFunc(slices.Clone(l), func(other *subscription) bool { return other.deal != s.deal })
 }
 
 // takeDeals follows an answer that lists the session's subscriptions.
-func (c *Conn) takeDeals(list []wire.MQTTSubscription) {
+func (sub *subscriber) takeDeals(list []wire.MQTTSubscription) {
 	for _, told := range list {
-		first := c.find(told.Filter)
+		first := sub.list.find(told.Filter)
 		if first == nil || !first.isShare() {
 			continue
 		}
 		changed := first.deal.Held ^ told.Deal.Held
 		*first.deal = told.Deal
-		for _, s := range c.parts(first) {
+		for _, s := range sub.list.parts(first) {
 			if changed>>s.share.Index&1 == 1 {
 				s.restart()
 			}
@@ -94,10 +94,10 @@ func (s *subscription) restart() {
 
 // givesUpShares lets go of the shares that are due to other members, once their positions have passed all that
 // the client was sent. It reports whether there were any, and the list must then be stored.
-func (c *Conn) givesUpShares() (some bool) {
-	busy := func(s *subscription) bool { return len(s.unacknowledged) > 0 || c.positionLags(s) }
-	for _, s := range c.list {
-		if s.isShare() && (s.deal.Held&^s.deal.Due)>>s.share.Index&1 == 1 && !c.ending && !slices.ContainsFunc(c.family(s), busy) {
+func (sub *subscriber) givesUpShares() (some bool) {
+	busy := func(s *subscription) bool { return len(s.unacknowledged) > 0 || sub.positionLags(s) }
+	for _, s := range sub.list {
+		if s.isShare() && (s.deal.Held&^s.deal.Due)>>s.share.Index&1 == 1 && !sub.conn.ending && !slices.ContainsFunc(sub.list.family(s), busy) {
 			s.deal.Held &^= 1 << s.share.Index
 			some = true
 		}
@@ -106,14 +106,14 @@ func (c *Conn) givesUpShares() (some bool) {
 }
 
 // keepShare stops the reading of a share that is not the connection's, and asks for the deal now and then.
-func (c *Conn) keepShare(s *subscription) {
+func (sub *subscriber) keepShare(s *subscription) {
 	if !s.isDealt() {
 		s.forgetUnsent()
 		if s.reading = false; !s.seeksEnd() {
 			s.fetching = request{}
 		}
 	}
-	if !c.ending && !c.wantsCheck() && c.wakeAt(c.passedAt+dealEvery) {
-		c.askCheck()
+	if !sub.conn.ending && !sub.checks.awaitsCheck() && sub.wakeAt(sub.checks.passedAt+dealEvery) {
+		sub.checks.askCheck()
 	}
 }

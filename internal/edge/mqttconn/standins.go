@@ -93,7 +93,7 @@ func (s *subscription) noteLost() {
 }
 
 // makeUpForGaps follows a read or a recall.
-func (c *Conn) makeUpForGaps(s *subscription) {
+func (sub *subscriber) makeUpForGaps(s *subscription) {
 	s.placeStandIns()
 	if s.recall == nil && s.lostThrough == 0 && s.sentThrough() >= s.unkeptThrough {
 		s.recalled = nil
@@ -102,7 +102,7 @@ func (c *Conn) makeUpForGaps(s *subscription) {
 		return
 	}
 	if s.lostAfter < s.unkeptThrough {
-		s.recall = &recall{usedAt: c.now, lost: &lostStretch{after: s.lostAfter, through: s.lostThrough, except: slices.Clone(s.recalled)}}
+		s.recall = &recall{usedAt: sub.now, lost: &lostStretch{after: s.lostAfter, through: s.lostThrough, except: slices.Clone(s.recalled)}}
 		var r wire.Record
 		for rest, err := r.NextStamped(s.records); err == nil; rest, err = r.NextStamped(rest) {
 			s.recall.lost.except = append(s.recall.lost.except, r.Commit)

@@ -35,43 +35,43 @@ type unanswered struct {
 }
 
 // noteNewest follows a packet for a message that is newer than all before it.
-func (c *Conn) noteNewest(id uint16, topic uint64) {
-	c.out.Write, c.heldBack = append(c.out.Write, c.heldBack...), nil
-	c.newestID, c.newestTopic = id, topic
+func (pub *publisher) noteNewest(id uint16, topic uint64) {
+	pub.out.Write, pub.heldBack = append(pub.out.Write, pub.heldBack...), nil
+	pub.newestID, pub.newestTopic = id, topic
 }
 
 // noteRelease follows a PUBREL. One for an earlier connection's message has that message's place in the order.
-func (c *Conn) noteRelease(id uint16) {
-	if id != c.newestID && (slices.Contains(c.unnamed, id) || !c.holds(id)) {
-		c.noteNewest(id, 0)
+func (pub *publisher) noteRelease(id uint16) {
+	if id != pub.newestID && (slices.Contains(pub.unnamed, id) || !pub.holds(id)) {
+		pub.noteNewest(id, 0)
 	}
 }
 
-func (c *Conn) leaveUnanswered(m *message) {
-	if m.id == c.newestID {
-		c.newestID = 0
+func (pub *publisher) leaveUnanswered(m *message) {
+	if m.id == pub.newestID {
+		pub.newestID = 0
 	}
-	if m.refusal.Reason == mqtt.OverQuota && !slices.Contains(c.refusedTopics, m.topic) {
-		c.refusedTopics = append(c.refusedTopics[max(0, len(c.refusedTopics)+1-maxRefusedTopics):], m.topic)
+	if m.refusal.Reason == mqtt.OverQuota && !slices.Contains(pub.refusedTopics, m.topic) {
+		pub.refusedTopics = append(pub.refusedTopics[max(0, len(pub.refusedTopics)+1-maxRefusedTopics):], m.topic)
 	}
-	c.refusesAt = cmp.Or(c.refusesAt, c.now+refusalDelay)
+	pub.refusesAt = cmp.Or(pub.refusesAt, pub.now+refusalDelay)
 }
 
 // complete sends a PUBACK or a PUBCOMP, or holds it back.
-func (c *Conn) complete(ack mqtt.Type, id uint16, refusal *mqtt.Error) {
-	c.overlaps = c.overlaps || id != c.newestID && c.newestID != 0
-	sameTopic := len(c.refusedTopics) > 0 && (c.newestTopic == 0 || slices.Contains(c.refusedTopics, c.newestTopic))
-	if id == c.newestID && (sameTopic || c.overlaps && c.refusesAt != 0) {
-		c.heldBack = c.writer.Ack(nil, ack, id, refusal)
+func (pub *publisher) complete(ack mqtt.Type, id uint16, refusal *mqtt.Error) {
+	pub.overlaps = pub.overlaps || id != pub.newestID && pub.newestID != 0
+	sameTopic := len(pub.refusedTopics) > 0 && (pub.newestTopic == 0 || slices.Contains(pub.refusedTopics, pub.newestTopic))
+	if id == pub.newestID && (sameTopic || pub.overlaps && pub.refusesAt != 0) {
+		pub.heldBack = pub.writer.Ack(nil, ack, id, refusal)
 		return
 	}
-	if id == c.newestID {
-		c.newestID = 0
+	if id == pub.newestID {
+		pub.newestID = 0
 	}
-	c.out.Write = c.writer.Ack(c.out.Write, ack, id, refusal)
+	pub.out.Write = pub.writer.Ack(pub.out.Write, ack, id, refusal)
 }
 
 // closesToRefuse reports whether the time has come to close the connection for a message that is left unanswered.
-func (c *Conn) closesToRefuse() bool {
-	return c.refusesAt != 0 && c.newestID == 0 && c.wakeAt(c.refusesAt)
+func (pub *publisher) closesToRefuse() bool {
+	return pub.refusesAt != 0 && pub.newestID == 0 && pub.wakeAt(pub.refusesAt)
 }

@@ -8,19 +8,17 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// watching is about a connection whose end the cluster must learn of: see wire.KindMQTTLease.
+// watching is about a connection that is watched.
 type watching struct {
-	watched bool
-	will    []byte // a wire.MQTTWill, until the CONNECT is granted
-	goodbye bool   // the client has said that its will is not to be stored
-	told    bool   // the cluster knows that the connection has ended
+	will []byte // a wire.MQTTWill, until the CONNECT is granted
+	told bool   // the cluster knows that the connection has ended
 }
 
 // takeWill follows a CONNECT's other fields.
 func (c *Conn) takeWill(will *mqtt.Packet) *mqtt.Error {
 	if will != nil {
 		var m message
-		if err := c.takeContent(&m, will); err != nil {
+		if err := c.publisher.takeContent(&m, will); err != nil {
 			return mqtt.Errorf(err.Reason, "the will cannot be stored: %s", err.Text)
 		}
 		if size := m.size() - messageOverhead; size > wire.MaxMQTTWill {

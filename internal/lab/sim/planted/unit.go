@@ -7,11 +7,11 @@ var unitBugs = map[bug][]string{
 		"edge", "TestAConsumerMustKnowOfEveryGroup"),
 	{"an edge that can open no link for reading keeps its readers", "internal/edge/reads/core.go", "c.outage.failed(now, link)", ""}: unitTest(
 		"edge/reads", "TestAnEdgeThatCanOpenNoLinkForReading"),
-	{"mqtt retained: records overtake it", mqttSend, "if !c.sendRetained(group) {", "if !c.sendRetained(group) && false {"}: unitTest(
+	{"mqtt retained: records overtake it", mqttSend, "if !sub.sendRetained(group) {", "if !sub.sendRetained(group) && false {"}: unitTest(
 		"edge/mqttconn", "TestRetainedMessagesComeBeforeAnyNewerRecord"),
 	{"mqtt shared: on a full disk a member at a live edge is taken for gone", "internal/replica/presence/rollcall.go", "[missedCalls-1]", "[0]"}: unitTest(
 		"lab/sim", "TestAMemberTakesOverFromOneWhoseEdgeDiesWhileTheDiskIsFull"),
-	{"mqtt QoS 2: the PUBREL does not wait for the session", mqttExactly, "(!o.Received || c.isStored(o.revision))", "true"}: unitTest(
+	{"mqtt QoS 2: the PUBREL does not wait for the session", mqttExactly, "(!o.Received || sub.isStored(o.revision))", "true"}: unitTest(
 		"edge/mqttconn", "TestAtQoS2EachPacketWaitsForTheSessionAndThePositionForThePubComp"),
 	{"orders: a checkpoint sees later stages", fatesTable, "if p.epoch != t.epoch {", "if false {"}: {
 		"./internal/replica/fates", "-run", "TestASnapshotDoesNotChange",
