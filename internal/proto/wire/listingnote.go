@@ -71,7 +71,7 @@ func (n ListingNote) HandOver() HandOver {
 
 // ListingNote decodes h, if it is one.
 func (h HandOver) ListingNote(format Format) (n ListingNote, ok bool) {
-	if format < Format6 || h.Len() == 0 || h.At(0).Commit&skippedMark == 0 || !h.At(0).Listed {
+	if !format.Has(rule.FleetListingNotes) || h.Len() == 0 || h.At(0).Commit&skippedMark == 0 || !h.At(0).Listed {
 		return n, false
 	}
 	n = ListingNote{Reader: h.At(0).Reader, From: h.At(0).Commit &^ skippedMark, Exact: format.Has(rule.FleetExactLines)}

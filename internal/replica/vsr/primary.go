@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -52,7 +53,7 @@ func (r *Replica) openView(invite *Invite) {
 	r.counts.ViewsOpened++
 	var numbers int
 	var unsure wire.Commit
-	if wire.Format(r.log.head().Format) >= wire.Format4 {
+	if wire.Format(r.log.head().Format).Has(rule.UnsureNumbers) {
 		if invite.Cold {
 			unsure = r.log.head().Last - r.log.header(r.commit).Last
 		} else {
