@@ -20,13 +20,13 @@ const (
 
 // Settings is every fault that is in force at one node.
 type Settings struct {
-	CutTo         []string // peer addresses that cannot hear this replica
-	CutFrom       []string // peer addresses that this replica cannot hear
-	MuteEdges     bool     // edges cannot hear this replica
-	DeafToEdges   bool     // this replica cannot hear edges
-	StallDisk     bool     // writes and syncs hang
-	FullDisk      bool     // whatever needs new space fails with ENOSPC
-	UnreadableLog bool     // reads of the log's segments fail with EIO
+	CutTo       []string // peer addresses that cannot hear this replica
+	CutFrom     []string // peer addresses that this replica cannot hear
+	MuteEdges   bool     // edges cannot hear this replica
+	DeafToEdges bool     // this replica cannot hear edges
+	StallDisk   bool     // writes and syncs hang
+	FullDisk    bool     // whatever needs new space fails with ENOSPC
+	Unreadable  string   // reads of the files whose names begin so fail with EIO
 
 	SyncDelay time.Duration // is added to each sync of a file
 

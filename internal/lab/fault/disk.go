@@ -30,9 +30,9 @@ type Disk struct {
 	writes   pace
 	readRate atomic.Int64
 
-	syncDelay     atomic.Int64
-	unreadableLog atomic.Bool
-	reads         pace
+	syncDelay  atomic.Int64
+	unreadable atomic.Pointer[string]
+	reads      pace
 
 	// power is read-locked for every change. A power loss locks it for good.
 	power sync.RWMutex
@@ -65,7 +65,7 @@ func (d *Disk) apply(o Order) {
 	d.syncDelay.Store(int64(o.Settings.SyncDelay))
 	d.rate.Store(o.Settings.DiskRate)
 	d.readRate.Store(o.Settings.ReadRate)
-	d.unreadableLog.Store(o.Settings.UnreadableLog)
+	d.unreadable.Store(&o.Settings.Unreadable)
 	if o.FailSync {
 		d.failSync.Store(true)
 	}

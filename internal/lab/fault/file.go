@@ -125,7 +125,7 @@ func (f *file) contents(from, to int64) ([]byte, error) {
 }
 
 func (f *file) ReadAt(p []byte, offset int64) (int, error) {
-	if f.disk.unreadableLog.Load() && strings.HasPrefix(f.name, "log-") {
+	if prefix := f.disk.unreadable.Load(); prefix != nil && *prefix != "" && strings.HasPrefix(f.name, *prefix) {
 		return 0, &fs.PathError{Op: "read", Path: f.name, Err: syscall.EIO}
 	}
 	return f.readPaced(p, offset)

@@ -66,9 +66,9 @@ func (r *Replica) FillDisk(on bool) error {
 	return r.order(func(o *fault.Order) { o.Settings.FullDisk = on })
 }
 
-// FailLogReads makes every read of the replica's log fail with EIO, or lets it succeed again.
-func (r *Replica) FailLogReads(on bool) error {
-	return r.order(func(o *fault.Order) { o.Settings.UnreadableLog = on })
+// FailReads makes every read of the replica's files whose names have a prefix fail with EIO. The empty one ends that.
+func (r *Replica) FailReads(prefix string) error {
+	return r.order(func(o *fault.Order) { o.Settings.Unreadable = prefix })
 }
 
 // MuteEdges keeps what the replica sends from reaching edges, or lets it through.
