@@ -55,3 +55,12 @@ parent did. Fingerprints cover only what the simulator does, so the tests that o
 (176 to 219), and 194 µs after (178 to 251). A change of a few percent would be lost in that spread.
 
 The moves were made by a throwaway program that renames by type and moves declarations. 43 planted bugs had to follow their code.
+
+## The commands
+
+`cmd/harrowgate` went from 10,780 lines to 1,750 in the same way. Six packages under `internal/cli` each export `Commands()`, and `cli`
+has what they share. A pass over the declarations moved each helper down to the lowest package that all its users import, which took
+the warnings about moves, resizes and restores to `clusterstatus`. The help of every command is the same, byte for byte.
+
+This is a division into packages, and no more. Moves and restores are still functions of a `cli.Operator`, whose fields are now
+exported, and the simulator still does not run them.

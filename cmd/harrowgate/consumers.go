@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"corvale.example/harrowgate/internal/cli"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 )
@@ -20,7 +21,7 @@ func init() { register(newConsumersCommand) }
 func newConsumersCommand() *cobra.Command {
 	const long = "List named consumers. Lag is the commit numbers from a consumer's saved position\nto the newest record of any topic, so 0 means that it has read everything.\nOf the log from before a split, each of the two groups counts half."
 	list := func(use string) *cobra.Command {
-		return onCluster(&cobra.Command{
+		return cli.OnCluster(&cobra.Command{
 			Use:     use,
 			Short:   "List named consumers with their lag",
 			Long:    long,
@@ -36,22 +37,22 @@ func newConsumersCommand() *cobra.Command {
 // A position is listed once for each group that has it.
 type positionInGroup struct {
 	admin.Consumer
-	inGroup
+	cli.InGroup
 
 	client *admin.Client
 }
 
 // consumers lists the positions of a name and an owner, either of which may be empty.
-func (op *operator) consumers(ctx context.Context, name, owner string) ([]positionInGroup, error) {
-	groups, err := eachGroup(op, func(op *operator) (positions []positionInGroup, _ error) {
-		found, err := op.client.ConsumersOf(ctx, name, owner)
+func consumers(ctx context.Context, op *cli.Operator, name, owner string) ([]positionInGroup, error) {
+	groups, err := cli.EachGroup(op, func(op *cli.Operator) (positions []positionInGroup, _ error) {
+		found, err := op.Client.ConsumersOf(ctx, name, owner)
 		for _, c := range found {
-			positions = append(positions, positionInGroup{c, op.inGroup(), op.client})
+			positions = append(positions, positionInGroup{c, op.InGroup(), op.Client})
 		}
 		return positions, err
 	})
 	positions := slices.Concat(groups...)
-	if op.severalGroups() {
+	if op.SeveralGroups() {
 		slices.SortStableFunc(positions, func(a, b positionInGroup) int { return strings.Compare(a.Name, b.Name) })
 	}
 	return positions, err
@@ -70,13 +71,13 @@ func countOwners(positions []positionInGroup) int {
 	return len(owners)
 }
 
-func listConsumers(ctx context.Context, op *operator, _ []string) error {
-	consumers, err := op.consumers(ctx, "", "")
+func listConsumers(ctx context.Context, op *cli.Operator, _ []string) error {
+	consumers, err := consumers(ctx, op, "", "")
 	if err != nil {
 		return err
 	}
-	return op.print(map[string]any{"consumers": orEmpty(consumers)}, func(w io.Writer) {
-		tableRow(w, op.heading("CONSUMER", "PREFIX", "OWNER", "POSITION", "LAG", "LAG SIZE", "LAST MOVED", "")...)
+	return op.Print(map[string]any{"consumers": cli.OrEmpty(consumers)}, func(w io.Writer) {
+		cli.TableRow(w, op.Heading("CONSUMER", "PREFIX", "OWNER", "POSITION", "LAG", "LAG SIZE", "LAST MOVED", "")...)
 		for _, c := range consumers {
 			var note string
 			switch {
@@ -85,10 +86,10 @@ func listConsumers(ctx context.Context, op *operator, _ []string) error {
 			case c.Untold:
 				note = "its MQTT client has missed records, and has not been told"
 			case c.Filter != "":
-				note = "only " + quote(c.Filter)
+				note = "only " + cli.Quote(c.Filter)
 			}
-			tableRow(w, c.row(strings.TrimSpace(quote(c.Name)+" "+c.Share), quote(c.Prefix), quote(c.Owner), c.Position, c.Lag,
-				config.Size(c.LagBytes).Rounded(), fromMillis(c.IdleMS).Round(time.Second).String()+" ago", note)...)
+			cli.TableRow(w, c.Row(strings.TrimSpace(cli.Quote(c.Name)+" "+c.Share), cli.Quote(c.Prefix), cli.Quote(c.Owner), c.Position, c.Lag,
+				config.Size(c.LagBytes).Rounded(), cli.FromMillis(c.IdleMS).Round(time.Second).String()+" ago", note)...)
 		}
 	})
 }
@@ -99,19 +100,19 @@ func newDeleteConsumerCommand() *cobra.Command {
 		Short: "Delete a consumer's position, so that it no longer pins the log",
 		Example: `  harrowgate consumers delete old-billing --dir grid
   harrowgate consumers delete --all --owner stolen-reader --dir grid`,
-		Args: arguments(0, 1, "at most one consumer's name"),
+		Args: cli.Arguments(0, 1, "at most one consumer's name"),
 	}
 	owner := cmd.Flags().String("owner", "", "only a position of this `credential`")
 	all := cmd.Flags().Bool("all", false, "every position of the owner")
-	return onCluster(cmd, func(ctx context.Context, op *operator, args []string) error {
+	return cli.OnCluster(cmd, func(ctx context.Context, op *cli.Operator, args []string) error {
 		if *all == (len(args) == 1) || !*all && args[0] == "" || *all && *owner == "" {
 			return errors.New("give a consumer's name, or --all with --owner")
 		}
-		began, err := op.commitNumbers(ctx)
+		began, err := op.CommitNumbers(ctx)
 		if err != nil {
 			return err
 		}
-		consumers, err := op.consumers(ctx, strings.Join(args, ""), *owner)
+		consumers, err := consumers(ctx, op, strings.Join(args, ""), *owner)
 		if err != nil {
 			return err
 		}
@@ -137,16 +138,16 @@ func newDeleteConsumerCommand() *cobra.Command {
 			}
 		}
 		if *all {
-			return op.printf(map[string]any{"deleted": consumers}, "Deleted the %d positions of %s.", len(consumers), quote(*owner))
+			return op.Printf(map[string]any{"deleted": consumers}, "Deleted the %d positions of %s.", len(consumers), cli.Quote(*owner))
 		}
 		c := consumers[0]
 		if c.Share != "" {
-			return op.printf(map[string]any{"deleted": consumers}, "Deleted consumer %s, which read %s, with all its shares.", quote(c.Name), quote(c.Prefix))
+			return op.Printf(map[string]any{"deleted": consumers}, "Deleted consumer %s, which read %s, with all its shares.", cli.Quote(c.Name), cli.Quote(c.Prefix))
 		}
-		if op.severalGroups() {
-			return op.printf(map[string]any{"deleted": consumers}, "Deleted consumer %s, which read %s, from every group.", quote(c.Name), quote(c.Prefix))
+		if op.SeveralGroups() {
+			return op.Printf(map[string]any{"deleted": consumers}, "Deleted consumer %s, which read %s, from every group.", cli.Quote(c.Name), cli.Quote(c.Prefix))
 		}
-		return op.printf(map[string]any{"deleted": c}, "Deleted consumer %s, which had read %s through commit %d.", quote(c.Name), quote(c.Prefix), c.Position)
+		return op.Printf(map[string]any{"deleted": c}, "Deleted consumer %s, which had read %s through commit %d.", cli.Quote(c.Name), cli.Quote(c.Prefix), c.Position)
 	})
 }
 
@@ -159,7 +160,7 @@ func (p positionInGroup) delete(ctx context.Context, since uint64) error {
 	}
 	left, err := p.client.ConsumersOf(ctx, p.Name, p.Owner)
 	if err == nil && len(left) > 0 {
-		err = fmt.Errorf("position %s was not deleted: its owner has made it anew; stop %s, and try again", quote(p.Name), quote(p.Owner))
+		err = fmt.Errorf("position %s was not deleted: its owner has made it anew; stop %s, and try again", cli.Quote(p.Name), cli.Quote(p.Owner))
 	}
 	return err
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"corvale.example/harrowgate/internal/cli/placement"
 	"corvale.example/harrowgate/internal/lab/drill"
 	"corvale.example/harrowgate/internal/lab/drill/report"
 	"corvale.example/harrowgate/internal/lab/scenario"
@@ -72,7 +73,7 @@ The scenario "drawn" is made up from --seed: fleets, surges and slow or absent r
 		case options.OutsideFaults && options.Dir == "":
 			return errors.New("--outside-faults needs --dir: the drill performs the faults on a cluster of its own")
 		}
-		if err := cmp.Or(checkGroupCount(options.ReplicationGroups), checkOutputs(outputs.json, outputs.html)); err != nil {
+		if err := cmp.Or(placement.CheckGroupCount(options.ReplicationGroups), checkOutputs(outputs.json, outputs.html)); err != nil {
 			return err
 		}
 		if options.Binary, err = os.Executable(); err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"corvale.example/harrowgate/internal/base/heap"
+	"corvale.example/harrowgate/internal/cli"
 	"corvale.example/harrowgate/internal/lab/drill"
 	"corvale.example/harrowgate/internal/lab/drill/record"
 	"corvale.example/harrowgate/internal/lab/drill/report"
@@ -138,7 +139,7 @@ func newDrillWitnessCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		place, err := (&operator{cluster: cluster}).replicaPlace(*replica)
+		place, err := (&cli.Operator{Cluster: cluster}).ReplicaPlace(*replica)
 		if err != nil {
 			return nil, err
 		}

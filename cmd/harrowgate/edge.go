@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"corvale.example/harrowgate/internal/cli"
 	"corvale.example/harrowgate/internal/edge/edgeserver"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/standby"
@@ -28,10 +29,10 @@ be stopped at any time: its clients move to another.`,
 		Example: "  harrowgate edge --dir /var/lib/harrowgate/edge-0",
 	}
 	most := cmd.Flags().Uint("max-connections", 0, "most client connections (default what the open-file limit allows)")
-	return asNode(cmd, func(dir string, log *slog.Logger) error {
+	return cli.AsNode(cmd, func(dir string, log *slog.Logger) error {
 		edge, err := config.LoadEdge(dir)
 		if err == nil && standby.Waits(dir) {
-			if err = standby.WaitAsEdge(cmd.Context(), edge, nodeLogger(log, edge.Credential)); err != nil || standby.Waits(dir) {
+			if err = standby.WaitAsEdge(cmd.Context(), edge, cli.NodeLogger(log, edge.Credential)); err != nil || standby.Waits(dir) {
 				return err
 			}
 			edge, err = config.LoadEdge(dir)
@@ -39,7 +40,7 @@ be stopped at any time: its clients move to another.`,
 		if err != nil {
 			return err
 		}
-		options := edgeserver.Options{Logger: nodeLogger(log, edge.Credential), MaxConnections: int(*most)}
+		options := edgeserver.Options{Logger: cli.NodeLogger(log, edge.Credential), MaxConnections: int(*most)}
 		if err := adjust(edge, &options); err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"corvale.example/harrowgate/internal/cli"
 	"corvale.example/harrowgate/internal/ops/admin"
 )
 
@@ -19,26 +20,26 @@ func newHandoverCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	target := cmd.Flags().String("to", "", "the `index` of the replica to take over (default any that is ready)")
-	chooseGroup := addGroupFlag(cmd, "the `group` whose primary is to change, if there are several; --to 1-2 says it too")
-	return onCluster(cmd, func(ctx context.Context, op *operator, _ []string) (err error) {
+	chooseGroup := cli.AddGroupFlag(cmd, "the `group` whose primary is to change, if there are several; --to 1-2 says it too")
+	return cli.OnCluster(cmd, func(ctx context.Context, op *cli.Operator, _ []string) (err error) {
 		chosen, err := chooseGroup(op)
 		if err != nil {
 			return err
 		}
-		if op.severalGroups() && chosen == cmd.Flags().Changed("to") {
+		if op.SeveralGroups() && chosen == cmd.Flags().Changed("to") {
 			return errors.New("this cluster has several groups: give either --group, or --to with a replica such as 1-2")
 		}
 		to := admin.AnyReplica
 		if cmd.Flags().Changed("to") {
-			if to, err = op.replicaIndex(*target); err != nil {
+			if to, err = op.ReplicaIndex(*target); err != nil {
 				return err
 			}
 		}
-		before, after, err := op.client.Handover(ctx, to)
+		before, after, err := op.Client.Handover(ctx, to)
 		if err != nil {
 			return err
 		}
-		return op.printf(map[string]any{"previous": before.Index, "primary": after.Index, "view": after.View},
+		return op.Printf(map[string]any{"previous": before.Index, "primary": after.Index, "view": after.View},
 			"Replica %d is the primary, in view %d (it was replica %d).", after.Index, after.View, before.Index)
 	})
 }

@@ -10,12 +10,13 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"corvale.example/harrowgate/internal/cli"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 func init() {
 	register(func() *cobra.Command {
-		return commandGroup("kafka", "Name the topics that Kafka clients can read", newKafkaAddCommand(), newKafkaListCommand(), newKafkaRemoveCommand())
+		return cli.CommandGroup("kafka", "Name the topics that Kafka clients can read", newKafkaAddCommand(), newKafkaListCommand(), newKafkaRemoveCommand())
 	})
 }
 
@@ -24,14 +25,14 @@ type kafkaTopic struct {
 	Partitions int `json:"partitions"`
 }
 
-func (op *operator) kafkaTopic(t wire.KafkaTopic) kafkaTopic {
-	return kafkaTopic{t, int(t.Shares) * len(op.groups)}
+func kafkaTopicOf(op *cli.Operator, t wire.KafkaTopic) kafkaTopic {
+	return kafkaTopic{t, int(t.Shares) * len(op.Groups)}
 }
 
 // kafkaServers returns the addresses from which Kafka clients can start.
-func (op *operator) kafkaServers(ctx context.Context) []string {
-	op.learnEdges(ctx)
-	return slices.DeleteFunc(op.cluster.KafkaAddresses(), func(address string) bool { return address == "" })
+func kafkaServers(ctx context.Context, op *cli.Operator) []string {
+	op.LearnEdges(ctx)
+	return slices.DeleteFunc(op.Cluster.KafkaAddresses(), func(address string) bool { return address == "" })
 }
 
 func newKafkaAddCommand() *cobra.Command {
@@ -43,11 +44,11 @@ func newKafkaAddCommand() *cobra.Command {
 Each share of each group is a partition, and a gateway's records all lie in one.
 Neither the prefix nor the number of shares can be changed later.`,
 		Example: "  harrowgate kafka add meters --prefix meters/ --shares 8 --dir grid",
-		Args:    oneArgument("the topic's name"),
+		Args:    cli.OneArgument("the topic's name"),
 	}
 	prefix := cmd.Flags().String("prefix", "", "the Harrowgate topics whose records it has")
 	shares := cmd.Flags().Int("shares", 8, "its partitions in each group")
-	return onCluster(cmd, func(ctx context.Context, op *operator, args []string) error {
+	return cli.OnCluster(cmd, func(ctx context.Context, op *cli.Operator, args []string) error {
 		switch hint := wire.WildcardHint(*prefix); {
 		case *prefix == "":
 			return errors.New("say which records the topic has, as in --prefix meters/")
@@ -56,34 +57,34 @@ Neither the prefix nor the number of shares can be changed later.`,
 		case *shares < 1 || *shares > wire.MaxShares:
 			return fmt.Errorf("--shares is %d, and must be from 1 to %d", *shares, wire.MaxShares)
 		}
-		topic := op.kafkaTopic(wire.KafkaTopic{Name: args[0], Prefix: *prefix, Shares: uint16(*shares)})
-		if _, err := op.groups.SetKafkaTopic(ctx, topic.KafkaTopic); err != nil {
+		topic := kafkaTopicOf(op, wire.KafkaTopic{Name: args[0], Prefix: *prefix, Shares: uint16(*shares)})
+		if _, err := op.Groups.SetKafkaTopic(ctx, topic.KafkaTopic); err != nil {
 			return err
 		}
-		return op.printf(topic, "The Kafka topic %s has the records of %s, in %d partitions.\nbootstrap.servers=%s",
-			topic.Name, quote(topic.Prefix), topic.Partitions, strings.Join(op.kafkaServers(ctx), ","))
+		return op.Printf(topic, "The Kafka topic %s has the records of %s, in %d partitions.\nbootstrap.servers=%s",
+			topic.Name, cli.Quote(topic.Prefix), topic.Partitions, strings.Join(kafkaServers(ctx, op), ","))
 	})
 }
 
 func newKafkaListCommand() *cobra.Command {
-	return onCluster(&cobra.Command{
+	return cli.OnCluster(&cobra.Command{
 		Use:     "list",
 		Short:   "List the Kafka topics, and the addresses for Kafka clients",
 		Example: "  harrowgate kafka list --dir grid",
 		Args:    cobra.NoArgs,
-	}, func(ctx context.Context, op *operator, _ []string) error {
-		defined, err := op.groups.KafkaTopics(ctx)
+	}, func(ctx context.Context, op *cli.Operator, _ []string) error {
+		defined, err := op.Groups.KafkaTopics(ctx)
 		if err != nil {
 			return err
 		}
-		topics, servers := []kafkaTopic{}, op.kafkaServers(ctx)
+		topics, servers := []kafkaTopic{}, kafkaServers(ctx, op)
 		for _, t := range defined {
-			topics = append(topics, op.kafkaTopic(t))
+			topics = append(topics, kafkaTopicOf(op, t))
 		}
-		return op.print(map[string]any{"topics": topics, "servers": servers}, func(w io.Writer) {
-			tableRow(w, "TOPIC", "PREFIX", "SHARES", "PARTITIONS")
+		return op.Print(map[string]any{"topics": topics, "servers": servers}, func(w io.Writer) {
+			cli.TableRow(w, "TOPIC", "PREFIX", "SHARES", "PARTITIONS")
 			for _, t := range topics {
-				tableRow(w, t.Name, quote(t.Prefix), t.Shares, t.Partitions)
+				cli.TableRow(w, t.Name, cli.Quote(t.Prefix), t.Shares, t.Partitions)
 			}
 			fmt.Fprintf(w, "\nbootstrap.servers=%s\n", strings.Join(servers, ","))
 		})
@@ -91,17 +92,17 @@ func newKafkaListCommand() *cobra.Command {
 }
 
 func newKafkaRemoveCommand() *cobra.Command {
-	return onCluster(&cobra.Command{
+	return cli.OnCluster(&cobra.Command{
 		Use:     "remove NAME",
 		Short:   "Remove a Kafka topic, but neither its records nor its consumer groups' offsets",
 		Example: "  harrowgate kafka remove meters --dir grid",
-		Args:    oneArgument("the topic's name"),
-	}, func(ctx context.Context, op *operator, args []string) error {
-		was, err := op.groups.SetKafkaTopic(ctx, wire.KafkaTopic{Name: args[0]})
+		Args:    cli.OneArgument("the topic's name"),
+	}, func(ctx context.Context, op *cli.Operator, args []string) error {
+		was, err := op.Groups.SetKafkaTopic(ctx, wire.KafkaTopic{Name: args[0]})
 		if err != nil {
 			return err
 		}
-		return op.printf(map[string]any{"removed": was.Name}, "Removed the Kafka topic %[1]s. Its consumer groups still hold their unread records: "+
+		return op.Printf(map[string]any{"removed": was.Name}, "Removed the Kafka topic %[1]s. Its consumer groups still hold their unread records: "+
 			"\"harrowgate consumers\" lists them as GROUP@%[1]s, and \"harrowgate consumers delete\" ends one.", was.Name)
 	})
 }

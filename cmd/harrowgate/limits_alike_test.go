@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"corvale.example/harrowgate/internal/cli/clusterstatus"
 	"corvale.example/harrowgate/internal/ops/admin"
 )
 
@@ -11,7 +12,7 @@ import (
 func TestGroupsWhoseSizeLimitsDifferAreAdvisedToTakeTheLargest(t *testing.T) {
 	primaries := make([]admin.Status, 2)
 	primaries[0].Retention.MaxBytes, primaries[1].Retention.MaxBytes = 24<<20, 43<<20+1
-	err := checkAlike(primaries)
+	err := clusterstatus.CheckAlike(primaries)
 	for _, want := range []string{"group 0 keeps records until read, but at most 24 MiB", "--max-size 44MiB", "drops unread records"} {
 		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%v does not say %q", err, want)

@@ -16,6 +16,12 @@ import (
 	"github.com/spf13/pflag"
 	"golang.org/x/sys/unix"
 
+	"corvale.example/harrowgate/internal/cli/clusterstatus"
+	"corvale.example/harrowgate/internal/cli/consume"
+	"corvale.example/harrowgate/internal/cli/credentials"
+	"corvale.example/harrowgate/internal/cli/fleet"
+	"corvale.example/harrowgate/internal/cli/placement"
+	"corvale.example/harrowgate/internal/cli/recovery"
 	"corvale.example/harrowgate/internal/ops/telemetry"
 	"corvale.example/harrowgate/internal/replica/moving"
 	"corvale.example/harrowgate/internal/replica/replicaserver"
@@ -27,7 +33,7 @@ const exitDiverged = 3
 
 var commands []func() *cobra.Command
 
-// register adds a top-level command. Each command's file calls it from init.
+// register adds a top-level command of this package. Each one's file calls it from init.
 func register(newCommand func() *cobra.Command) { commands = append(commands, newCommand) }
 
 func newRootCommand() *cobra.Command {
@@ -49,6 +55,9 @@ func newRootCommand() *cobra.Command {
 	for _, newCommand := range commands {
 		root.AddCommand(newCommand())
 	}
+	root.AddCommand(slices.Concat(
+		clusterstatus.Commands(), consume.Commands(), credentials.Commands(), fleet.Commands(), placement.Commands(), recovery.Commands(),
+	)...)
 	guardListFlags(root)
 	return root
 }

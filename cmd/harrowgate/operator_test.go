@@ -13,6 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"corvale.example/harrowgate/internal/cli"
+	"corvale.example/harrowgate/internal/cli/placement"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
@@ -40,7 +42,7 @@ func mustOffline(t *testing.T, line string) string {
 func enterNewCluster(t *testing.T) {
 	t.Helper()
 	t.Chdir(t.TempDir())
-	t.Setenv(dirVariable, "")
+	t.Setenv(cli.DirVariable, "")
 	mustOffline(t, "init --dir grid --replicas 127.0.0.1,127.0.0.2,127.0.0.3 --edges localhost --edges-per-host 2")
 }
 
@@ -53,7 +55,7 @@ func writeText(t *testing.T, file, text string) {
 
 func TestInitAndAddEdgeReportTheirFolders(t *testing.T) {
 	enterNewCluster(t)
-	var made struct{ Replicas, Edges []nodeFolder }
+	var made struct{ Replicas, Edges []placement.NodeFolder }
 	out := mustOffline(t, "init --json --dir big --replicas 127.0.0.1,127.0.0.2,127.0.0.3,127.0.0.4,127.0.0.5 --edges x,y --edges-per-host 3 --sessions 9 --listen 127.0.0.1")
 	if err := json.Unmarshal([]byte(out), &made); err != nil || len(made.Replicas) != 5 || len(made.Edges) != 6 || made.Edges[3].Host != "y" {
 		t.Fatalf("%v: %s", err, out)
@@ -72,7 +74,7 @@ func TestInitAndAddEdgeReportTheirFolders(t *testing.T) {
 
 func TestTheVariableNamesTheFolderForEveryCommand(t *testing.T) {
 	t.Chdir(t.TempDir())
-	t.Setenv(dirVariable, "grid")
+	t.Setenv(cli.DirVariable, "grid")
 	mustOffline(t, "init --replicas a,b,c --edges x")
 	expectOfflineRefusal(t, "up --edges 7", "grid already holds")
 }
@@ -88,7 +90,7 @@ func TestIssueFromAList(t *testing.T) {
 		sheet += "North;" + name + "\r\n"
 	}
 	writeText(t, "fleet.csv", sheet)
-	t.Setenv(dirVariable, "grid")
+	t.Setenv(cli.DirVariable, "grid")
 	mustOffline(t, "credential issue --list fleet.csv --role gateway --topics meters/{name}/,alarms --priority --out fleet")
 
 	if files, err := os.ReadDir("fleet"); err != nil || len(files) != len(want) {

@@ -10,22 +10,10 @@ import (
 	"strings"
 	"testing"
 
-	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/local/localtest"
 	"corvale.example/harrowgate/internal/ops/publishing"
 )
-
-func TestRecordFormatsKeepTextAsText(t *testing.T) {
-	r := client.Record{Topic: `a"\é`, Credential: "gw", Payload: []byte("\x1b[2J\n")}
-	var got client.Record
-	if err := json.Unmarshal(chooseFormat(true, false, &client.Batch{})(nil, &r), &got); err != nil || got.Topic != r.Topic || string(got.Payload) != string(r.Payload) {
-		t.Errorf("got %+v, %v", got, err)
-	}
-	if line := string(appendPayloadForTerminal(nil, &r)); line != `"\x1b[2J\n"`+"\n" {
-		t.Errorf("a terminal gets %q", line)
-	}
-}
 
 // A shell runs commands on one cluster's folder.
 type shell struct {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"corvale.example/harrowgate/internal/cli"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/standby"
 	"corvale.example/harrowgate/internal/replica/replicaserver"
@@ -30,10 +31,10 @@ A replica that starts does not trust its disk to be current: it rejoins through
 the others, or with all of them if no majority kept running.`,
 		Example: "  harrowgate replica --dir /var/lib/harrowgate/replica-0",
 	}
-	return asNode(cmd, func(dir string, log *slog.Logger) error {
+	return cli.AsNode(cmd, func(dir string, log *slog.Logger) error {
 		replica, err := config.LoadReplica(dir)
 		if err == nil && standby.Waits(dir) {
-			if err = standby.WaitAsReplica(cmd.Context(), replica, nodeLogger(log, replica.Credential)); err != nil || standby.Waits(dir) {
+			if err = standby.WaitAsReplica(cmd.Context(), replica, cli.NodeLogger(log, replica.Credential)); err != nil || standby.Waits(dir) {
 				return err
 			}
 			replica, err = config.LoadReplica(dir)
@@ -41,7 +42,7 @@ the others, or with all of them if no majority kept running.`,
 		if err != nil {
 			return err
 		}
-		options := replicaserver.Options{Logger: nodeLogger(log, replica.Credential)}
+		options := replicaserver.Options{Logger: cli.NodeLogger(log, replica.Credential)}
 		if err := adjust(replica, &options); err != nil {
 			return err
 		}

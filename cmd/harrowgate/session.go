@@ -7,12 +7,13 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"corvale.example/harrowgate/internal/cli"
 	"corvale.example/harrowgate/internal/ops/admin"
 )
 
 func init() {
 	register(func() *cobra.Command {
-		return commandGroup("session", "List the holders of slots, or end a session", newSessionListCommand(), newSessionEndCommand())
+		return cli.CommandGroup("session", "List the holders of slots, or end a session", newSessionListCommand(), newSessionEndCommand())
 	})
 }
 
@@ -25,12 +26,12 @@ func newSessionEndCommand() *cobra.Command {
 The session leaves a receipt, so its gateway still learns which writes took
 effect. The gateway may register again; to stop that, revoke the credential.`,
 		Example: "  harrowgate session end gw-17 --dir grid",
-		Args:    oneArgument("a credential's name"),
+		Args:    cli.OneArgument("a credential's name"),
 	}
-	return onCluster(cmd, func(ctx context.Context, op *operator, args []string) error {
+	return cli.OnCluster(cmd, func(ctx context.Context, op *cli.Operator, args []string) error {
 		name := args[0]
-		op.client = op.groups.Of(name)
-		seen, err := op.client.InspectPrimary(ctx, name)
+		op.Client = op.Groups.Of(name)
+		seen, err := op.Client.InspectPrimary(ctx, name)
 		if err != nil {
 			return err
 		}
@@ -39,9 +40,9 @@ effect. The gateway may register again; to stop that, revoke the credential.`,
 		}
 		end := admin.EndSession{Name: name, Session: seen.Session.Number}
 		// Not found means that the session ended in the meantime.
-		if _, err := op.client.Commit(ctx, admin.Change{EndSession: &end}); err != nil && !errors.Is(err, admin.ErrNotFound) {
+		if _, err := op.Client.Commit(ctx, admin.Change{EndSession: &end}); err != nil && !errors.Is(err, admin.ErrNotFound) {
 			return err
 		}
-		return op.printf(map[string]any{"ended": end}, "Ended session %d of %s.", end.Session, quote(name))
+		return op.Printf(map[string]any{"ended": end}, "Ended session %d of %s.", end.Session, cli.Quote(name))
 	})
 }

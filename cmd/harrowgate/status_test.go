@@ -6,7 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/edge/edgeserver"
+	"corvale.example/harrowgate/internal/cli"
+	"corvale.example/harrowgate/internal/cli/clusterstatus"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 )
@@ -29,28 +30,13 @@ func TestStatusWarnsOfWrongClocks(t *testing.T) {
 		{[3]admin.Clock{{}, {StepMS: -hour}, {}}, []string{"most replicas' clocks were set 1h0m0s back"}},
 		{[3]admin.Clock{longAgo, longAgo, longAgo}, nil},
 	} {
-		s := clusterStatus{Overview: admin.Overview{Primary: new(0)}}
+		s := clusterstatus.Report{Overview: admin.Overview{Primary: new(0)}}
 		for i, clock := range c.clocks {
 			s.Replicas = append(s.Replicas, admin.Replica{Status: admin.Status{Index: i, Status: admin.Normal, Whole: true, Clock: clock}})
 		}
-		got := slices.DeleteFunc((&operator{cluster: cluster}).warnings(s), func(w string) bool { return !strings.Contains(w, "clock") })
+		got := slices.DeleteFunc(clusterstatus.Warnings(&cli.Operator{Cluster: cluster}, s), func(w string) bool { return !strings.Contains(w, "clock") })
 		if !slices.EqualFunc(got, c.want, strings.HasPrefix) {
 			t.Errorf("with clocks %+v, status warns %q, want %q", c.clocks, got, c.want)
-		}
-	}
-}
-
-func TestStatusWarnsThatAnEdgesCertificateEnds(t *testing.T) {
-	s := clusterStatus{Edges: []edgeStatus{{Index: 1, Status: &edgeserver.Status{CertificateExpires: time.Now().Add(time.Hour)}}}}
-	if got := new(operator).warnings(s); len(got) != 1 || !strings.Contains(got[0], "certificate of edge-1 expires") {
-		t.Errorf("status warns %q", got)
-	}
-}
-
-func TestANumberFromBeforeTheFirstCommitIsNotCalledARestore(t *testing.T) {
-	for shared, want := range map[uint64]bool{0: false, 7: true} {
-		if got := describeLost(admin.LostHistory{SharedThrough: shared, Seen: 100_000}); strings.Contains(got, "old copies") != want {
-			t.Errorf("with %d commits in common, status says %q", shared, got)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"corvale.example/harrowgate/internal/cli"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -30,28 +31,28 @@ records from before the split.
 makes room for others. With --discard it forgets the rest too, and their unread
 records no longer hold the log. A topic that is written again starts at offset 0.`,
 		Example: "  harrowgate topics --dir grid\n  harrowgate topics meters/ --dir grid --json\n  harrowgate topics junk/ --delete --dir grid",
-		Args:    arguments(0, 1, "at most one topic prefix"),
+		Args:    cli.Arguments(0, 1, "at most one topic prefix"),
 	}
 	remove := cmd.Flags().Bool("delete", false, "forget the prefix's topics that have no retained records")
 	discard := cmd.Flags().Bool("discard", false, "with --delete, also those that have: unread records may then be dropped")
-	return onCluster(cmd, func(ctx context.Context, op *operator, args []string) error {
+	return cli.OnCluster(cmd, func(ctx context.Context, op *cli.Operator, args []string) error {
 		prefix := strings.Join(args, "")
 		if *remove && prefix == "" || *discard && !*remove {
 			return errors.New("--delete needs a prefix, and --discard needs --delete")
 		}
 		if *remove {
-			return op.deleteTopics(ctx, admin.DeleteTopics{Prefix: prefix, Discard: *discard})
+			return deleteTopics(ctx, op, admin.DeleteTopics{Prefix: prefix, Discard: *discard})
 		}
-		topics, err := op.topics(ctx, prefix)
+		topics, err := topicsOf(ctx, op, prefix)
 		if err != nil {
 			return err
 		}
-		return op.print(map[string]any{"topics": topics}, func(w io.Writer) {
-			tableRow(w, op.heading("TOPIC", "RECORDS", "LAST COMMIT")...)
+		return op.Print(map[string]any{"topics": topics}, func(w io.Writer) {
+			cli.TableRow(w, op.Heading("TOPIC", "RECORDS", "LAST COMMIT")...)
 			for _, t := range topics {
-				tableRow(w, t.row(quote(t.Name), t.Records, t.LastCommit)...)
+				cli.TableRow(w, t.Row(cli.Quote(t.Name), t.Records, t.LastCommit)...)
 			}
-			if op.cluster.Map().Version() > 0 && repeatsAName(topics) {
+			if op.Cluster.Map().Version() > 0 && repeatsAName(topics) {
 				fmt.Fprintln(w, "\nA topic's rows on both sides of a split each count its records from before the split.")
 			}
 		})
@@ -61,28 +62,28 @@ records no longer hold the log. A topic that is written again starts at offset 0
 // A topic is listed once for each group that has records of it, since each counts its own offsets.
 type topicInGroup struct {
 	admin.Topic
-	inGroup
+	cli.InGroup
 }
 
-func (op *operator) topics(ctx context.Context, prefix string) ([]topicInGroup, error) {
-	topics, err := op.topicsOfEachGroup(ctx, prefix)
-	return withoutInherited(op.cluster.Map(), topics), err
+func topicsOf(ctx context.Context, op *cli.Operator, prefix string) ([]topicInGroup, error) {
+	topics, err := topicsOfEachGroup(ctx, op, prefix)
+	return withoutInherited(op.Cluster.Map(), topics), err
 }
 
 // topicsOfEachGroup returns every group's rows, sorted by name.
-func (op *operator) topicsOfEachGroup(ctx context.Context, prefix string) ([]topicInGroup, error) {
-	groups, err := eachGroup(op, func(op *operator) (topics []topicInGroup, _ error) {
+func topicsOfEachGroup(ctx context.Context, op *cli.Operator, prefix string) ([]topicInGroup, error) {
+	groups, err := cli.EachGroup(op, func(op *cli.Operator) (topics []topicInGroup, _ error) {
 		for query := (admin.TopicQuery{Prefix: prefix, Limit: admin.MaxTopicPage}); ; query.After = topics[len(topics)-1].Name {
-			page, err := op.client.Topics(ctx, query)
+			page, err := op.Client.Topics(ctx, query)
 			for _, t := range page {
-				topics = append(topics, topicInGroup{t, op.inGroup()})
+				topics = append(topics, topicInGroup{t, op.InGroup()})
 			}
 			if err != nil || len(page) < query.Limit {
 				return topics, err
 			}
 		}
 	})
-	topics := orEmpty(slices.Concat(groups...))
+	topics := cli.OrEmpty(slices.Concat(groups...))
 	slices.SortStableFunc(topics, func(a, b topicInGroup) int { return strings.Compare(a.Name, b.Name) })
 	return topics, err
 }
@@ -121,32 +122,32 @@ func withoutInherited(m *wire.Map, topics []topicInGroup) []topicInGroup {
 	return kept
 }
 
-func (op *operator) deleteTopics(ctx context.Context, what admin.DeleteTopics) error {
-	began, err := op.commitNumbers(ctx)
+func deleteTopics(ctx context.Context, op *cli.Operator, what admin.DeleteTopics) error {
+	began, err := op.CommitNumbers(ctx)
 	if err != nil {
 		return err
 	}
-	topics, err := op.topicsOfEachGroup(ctx, what.Prefix)
+	topics, err := topicsOfEachGroup(ctx, op, what.Prefix)
 	if err != nil {
 		return err
 	}
-	found := len(withoutInherited(op.cluster.Map(), topics))
+	found := len(withoutInherited(op.Cluster.Map(), topics))
 	if found == 0 {
 		return fmt.Errorf("no topic begins with %q", what.Prefix)
 	}
 	prefixes := []string{what.Prefix}
 	if !what.Discard {
-		prefixes = prefixesToTidy(op.cluster.Map(), what.Prefix, topics)
+		prefixes = prefixesToTidy(op.Cluster.Map(), what.Prefix, topics)
 	}
 	for done, prefix := range prefixes {
-		_, err := op.groups.CommitSince(ctx, admin.Change{DeleteTopics: &admin.DeleteTopics{Prefix: prefix, Discard: what.Discard}}, began)
+		_, err := op.Groups.CommitSince(ctx, admin.Change{DeleteTopics: &admin.DeleteTopics{Prefix: prefix, Discard: what.Discard}}, began)
 		if err != nil && done > 0 {
 			return fmt.Errorf("only the topics before %q have been dealt with, so run this again: %w", prefix, err)
 		} else if err != nil {
 			return err
 		}
 	}
-	left, err := op.topics(ctx, what.Prefix)
+	left, err := topicsOf(ctx, op, what.Prefix)
 	switch {
 	case err != nil:
 		return err
@@ -155,5 +156,5 @@ func (op *operator) deleteTopics(ctx context.Context, what admin.DeleteTopics) e
 	case len(left) > 0:
 		return fmt.Errorf("%d of %d topics are left, such as %q, since they have retained records; --discard deletes them too", len(left), found, left[0].Name)
 	}
-	return op.printf(map[string]any{"deleted": found}, "Deleted the %d topics of %s.", found, quote(what.Prefix))
+	return op.Printf(map[string]any{"deleted": found}, "Deleted the %d topics of %s.", found, cli.Quote(what.Prefix))
 }

@@ -10,7 +10,6 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -18,6 +17,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"corvale.example/harrowgate/internal/cli"
+	"corvale.example/harrowgate/internal/cli/placement"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
@@ -59,14 +60,14 @@ reported with the command that restarts it, and is not restarted.`,
 		RunE: func(cmd *cobra.Command, _ []string) error { return runUp(cmd, f) },
 	}
 	flags := cmd.Flags()
-	addDirFlag(cmd, &f.dir, "the cluster's `folder`, made if it is new")
+	cli.AddDirFlag(cmd, &f.dir, "the cluster's `folder`, made if it is new")
 	flags.IntVar(&f.limits.Sessions, "sessions", f.limits.Sessions, "slots in the session table")
 	flags.Var(&f.limits.Lease, "lease", "how long a silent session is safe from eviction")
 	flags.IntVar(&f.replicas, "replicas", 5, "replicas in each group of a new cluster: 5 or 3")
 	flags.IntVar(&f.groups, "groups", 1, "replication groups in a new cluster")
 	flags.IntVar(&f.edges, "edges", 2, "edges in a new cluster")
 	flags.Var(&f.diskBudget, "disk-budget", "most that each replica of a new cluster stores")
-	addEdgeNameFlag(cmd, &f.edgeNames)
+	cli.AddEdgeNameFlag(cmd, &f.edgeNames)
 	flags.BoolVar(&f.json, "json", false, "print one line of JSON when ready")
 	return cmd
 }
@@ -96,7 +97,7 @@ func (f upFlags) check(given func(flag string) bool) error {
 			return fmt.Errorf("%s already holds a cluster of %d groups, and only \"harrowgate split\" adds to them", f.dir, c.GroupCount())
 		}
 	}
-	return cmp.Or(checkGroupCount(f.groups), f.limits.Validate())
+	return cmp.Or(placement.CheckGroupCount(f.groups), f.limits.Validate())
 }
 
 func runUp(cmd *cobra.Command, f upFlags) error {
@@ -134,7 +135,7 @@ func runUp(cmd *cobra.Command, f upFlags) error {
 				continue
 			}
 			fmt.Fprintf(stderr, "%s ended (%s); see %s\nTo start it again: %s\n",
-				crash.Node.Name, crash.State, crash.Node.Log, shellWords(crash.Node.Command...))
+				crash.Node.Name, crash.State, crash.Node.Log, cli.ShellWords(crash.Node.Command...))
 		case <-time.After(resizePeriod):
 			startSuccessors(c, stderr)
 		case <-ctx.Done():
@@ -196,7 +197,7 @@ func (f upFlags) applyLimits(ctx context.Context, c *local.Cluster, given func(f
 type upNode struct {
 	Index int    `json:"index"`
 	Name  string `json:"name"`
-	inGroup
+	cli.InGroup
 	PID     int      `json:"pid"`
 	Data    string   `json:"data,omitempty"`
 	Command []string `json:"command"`
@@ -247,21 +248,7 @@ Next, in another terminal:
   harrowgate consume valves/ --dir %[1]s
   harrowgate credential issue billing --dir %[1]s --role consumer --all-topics --out billing.pem
   curl -sS --cert billing.pem --cacert billing.pem '%[2]s/v1/records?prefix=valves/'
-`, shellWords(f.dir), ready.HTTP[0])
+`, cli.ShellWords(f.dir), ready.HTTP[0])
 	_, err := io.WriteString(w, text.String())
 	return err
-}
-
-var plainShellWord = regexp.MustCompile(`^[\w@%+=:,./-]+$`)
-
-// shellWords writes a command so that it can be pasted into a shell.
-func shellWords(words ...string) string {
-	quoted := make([]string, len(words))
-	for i, word := range words {
-		quoted[i] = word
-		if !plainShellWord.MatchString(word) {
-			quoted[i] = "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
-		}
-	}
-	return strings.Join(quoted, " ")
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"corvale.example/harrowgate/internal/cli"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/telemetry"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -20,10 +21,10 @@ func newVersionCommand() *cobra.Command {
 		Example: "  harrowgate version --json",
 		Args:    cobra.NoArgs,
 	}
-	out := newOutput(cmd)
+	out := cli.NewOutput(cmd)
 	cmd.RunE = func(*cobra.Command, []string) error {
 		version, platform := telemetry.Version(), runtime.GOOS+"/"+runtime.GOARCH
-		return out.printf(
+		return out.Printf(
 			map[string]any{
 				"version": version, "commit": telemetry.Commit(), "go": runtime.Version(), "platform": platform,
 				"protocol": wire.Version, "cluster_format": wire.LatestFormat, "config_format": config.Format,

@@ -1,0 +1,43 @@
+package placement
+
+import (
+	"context"
+	"maps"
+
+	"corvale.example/harrowgate/internal/cli"
+	"corvale.example/harrowgate/internal/ops/config"
+)
+
+// withSites wraps a command that places replicas, so that it keeps to the sites that any operator has given their hosts.
+func withSites(run cli.Operation) cli.Operation {
+	return func(ctx context.Context, op *cli.Operator, args []string) (err error) {
+		before, _ := config.LoadCluster(op.Cluster.Dir) // the command has just read it
+		if op.Cluster, err = op.Cluster.WithRecordedSites(op.Groups.PeekDirectory(ctx).Sites()); err != nil {
+			return err
+		}
+		if err := run(ctx, op, args); err != nil {
+			return err
+		}
+		if saved, err := config.LoadCluster(op.Cluster.Dir); err == nil && !maps.Equal(before.SitesInUse(), saved.SitesInUse()) {
+			recordSites(ctx, op, saved)
+		}
+		return nil
+	}
+}
+
+// recordSites tells the cluster a file's sites. It cannot fail, since a move must work without group 0.
+func recordSites(ctx context.Context, op *cli.Operator, c config.Cluster) {
+	if len(c.Sites) > 0 {
+		ctx, cancel := context.WithTimeout(ctx, op.Timeout)
+		defer cancel()
+		_ = op.Groups[0].RecordSites(ctx, c.SitesInUse())
+	}
+}
+
+// recordSiteOf is recordSites for one host, if the folder gives it a site.
+func recordSiteOf(ctx context.Context, op *cli.Operator, host string) {
+	if c, site := op.Cluster, op.Cluster.Sites.Of(host); site != "" {
+		c.Sites = config.Sites{site: {host}}
+		recordSites(ctx, op, c)
+	}
+}
