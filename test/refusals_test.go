@@ -7,6 +7,7 @@ import (
 
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/proto/kafka"
+	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -46,6 +47,18 @@ func TestInspectShowsWhatEachDoorHasRefused(t *testing.T) {
 			credential, _ := issue(name, "gateway")
 			c.command(argv("credential revoke " + name))
 			c.eventually("the edge refuses it", func() error { return mentions(c.expectBody(credential, http.MethodGet, "time", ""), listOf("revoked")) })
+		}},
+		"meter": {"mqtt", "wrong/5", "may not write", func(name string) {
+			credential, _ := issue(name, "gateway")
+			p := c.dialMQTT(credential, 0)
+			p.Version = mqtt.V311 // in which nothing tells the client of its second refusal
+			p.ask(p.Connect("meter", false, 0), mqtt.ConnAck)
+			p.ask(p.Publish(p.Publish(p.Publish(nil, 1, 1, "wrong/0", nil), 1, 2, "wrong/5", nil), 1, 3, "own/1", nil), mqtt.PubAck)
+		}},
+		"panel": {"mqtt", "wrong/6", "may not read", func(name string) {
+			credential, _ := issue(name, "consumer")
+			p := c.connectMQTT(credential, 0)
+			p.expectRefusal(p.Subscribe(1, 1, "wrong/6"), mqtt.SubAck, mqtt.NotAuthorized)
 		}},
 		"stream": {"kafka", "meters", "no right to read", func(name string) {
 			p := c.kafkaPeer(name, "own/")

@@ -18,6 +18,7 @@ import (
 	"corvale.example/harrowgate/internal/edge/mqttconn"
 	"corvale.example/harrowgate/internal/edge/polled"
 	"corvale.example/harrowgate/internal/edge/reads"
+	"corvale.example/harrowgate/internal/edge/refusals"
 	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -46,6 +47,7 @@ type client struct {
 	conn     *edge.Conn   // nil if the core refused it
 	ended    atomic.Bool  // its socket is closed
 	closure
+	coreRefusal atomic.Pointer[mqtt.Error] // the core's latest, which it has put into the refusals.Book itself
 	// What its logic last said, for other connections of its credential.
 	storing atomic.Bool
 	watched atomic.Bool
@@ -207,8 +209,11 @@ func (c *client) perform(effects *mqttconn.Effects, pause time.Duration) bool {
 func (c *client) log(note mqttconn.Note) {
 	c.door.refusals.count(note)
 	message, args := fmt.Sprintf("MQTT: %s (reason %#02x)", note.What, note.Why.Reason), []any{"credential", c.identity.Name, "why", note.Why.Text}
-	passing := []mqtt.Reason{mqtt.Unavailable, mqtt.Busy, mqtt.ShuttingDown, mqtt.Silent, mqtt.TakenOver}
-	if !note.Loss && slices.Contains(passing, note.Why.Reason) {
+	passing := slices.Contains([]mqtt.Reason{mqtt.Unavailable, mqtt.Busy, mqtt.ShuttingDown, mqtt.Silent, mqtt.TakenOver}, note.Why.Reason)
+	if note.Why.Reason.Failed() && !passing && !note.ByClient && note.Why != c.coreRefusal.Load() {
+		c.home.hub.Refusals.Note(c.identity.Name, refusals.Refusal{Door: refusals.MQTT, Topic: note.Topic, Reason: note.Why.Text})
+	}
+	if !note.Loss && passing {
 		c.home.hub.Sparse.Warn(message, args...)
 	} else {
 		c.home.hub.Sparse.WarnAbout(c.identity.Name, message, args...)
@@ -415,7 +420,7 @@ func (c *client) Answer(m wire.Message) {
 }
 
 // Close implements edge.Closer.
-func (c *client) Close(reason *wire.Error) { c.abort(reasonOf(reason, mqtt.Busy)) }
+func (c *client) Close(reason *wire.Error) { c.abort(c.reasonOf(reason, mqtt.Busy)) }
 
 // core returns the one that serves the client, or that has yet to hand it over.
 func (c *client) core() *edge.Core { return c.seat.Hub().Core }

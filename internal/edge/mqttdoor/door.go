@@ -34,7 +34,7 @@ type Door struct {
 	samplers [wire.MaxGroups]sampler
 	outlets  [wire.MaxGroups]outlet
 	room     mqttconn.Room
-	refusals refusals
+	refusals reasonCounts
 	misses   misses
 	lease    uint64 // see wire.MQTTRenewal.Lease
 	age      steady.Stopwatch
@@ -260,18 +260,20 @@ func (c *client) open(now time.Duration) *mqtt.Error {
 	c.home.learn(core, now)
 	conn, refusal := c.seat.Open(now, edge.MQTTTerms, c)
 	if refusal != nil {
-		return reasonOf(refusal, mqtt.Unavailable)
+		return c.reasonOf(refusal, mqtt.Unavailable)
 	}
 	c.conn = conn
 	return nil
 }
 
 // reasonOf translates the core's reason for refusing or ending a connection.
-func reasonOf(err *wire.Error, busy mqtt.Reason) *mqtt.Error {
+func (c *client) reasonOf(err *wire.Error, busy mqtt.Reason) *mqtt.Error {
 	if err.Code == wire.CodeBusy {
 		return &mqtt.Error{Reason: busy, Text: err.Text}
 	}
-	return &mqtt.Error{Reason: mqtt.NotAuthorized, Text: err.Text}
+	why := &mqtt.Error{Reason: mqtt.NotAuthorized, Text: err.Text}
+	c.coreRefusal.Store(why)
+	return why
 }
 
 // mustWait reports whether a CONNECT would replace a connection that is still storing.

@@ -7,10 +7,10 @@ import (
 	"corvale.example/harrowgate/internal/proto/mqtt"
 )
 
-// refusals counts the connections, messages and subscriptions that the edge has refused or ended, by reason code.
-type refusals [256]atomic.Uint64
+// reasonCounts counts the connections, messages and subscriptions that the edge has refused or ended, by reason code.
+type reasonCounts [256]atomic.Uint64
 
-func (r *refusals) count(note mqttconn.Note) {
+func (r *reasonCounts) count(note mqttconn.Note) {
 	if !note.ByClient {
 		r[note.Why.Reason].Add(1)
 	}
