@@ -90,3 +90,32 @@ On a quiet machine, with five replicas, a four-core edge of `01957fc3` passed on
 
 **12 KiB is still missed.** With 2,000 and 4,500 listeners the heap was 5.2 and 5.0 KiB for each. A profile puts about 2.7 of that on three connections and their registrations, and most of the rest on caches of fixed size and on trials.
 The kernel's 11.4 KiB would leave 200 bytes at each edge, for keys, a prefix and every index. That was not attempted.
+
+## After a crash of every edge
+
+An edge that crashes or loses power tells nobody, and a listener asked only every 7 or 10 minutes. The target is a minute, within 5 MB a month. Checking more often cannot meet both, in the simulated month of `TestWhatAnIdleListenerCostsItsSIMAndWhetherItIsWoken`:
+
+| a check every | MB a month by TCP | by UDP | every command within a minute |
+|---|---|---|---|
+| 7 or 10 minutes, as now | 1.8 | 1.8 | no |
+| 3 minutes | 3.6 | 5.6 | no |
+| 1 minute | 9.9 | 16.6 | only by UDP |
+| 30 s | 19.4 | 33.1 | yes |
+
+So the edge keeps its listeners' addresses in a file, and speaks first when it has restarted. That costs an idle SIM nothing, and works with clients that are already in the field. It had been rejected for two reasons, and both were wrong.
+
+- **"It would store each gateway's reply key."** The edge seals the reply that ends a registration when it takes the registration, and stores only that. The unsealed hint would also do, but costs each gateway a handshake.
+- **"A TCP connection cannot be taken up again."** It need only be ended. A SYN between the same two ports makes the client's TCP give away its sequence number, and the edge's kernel then resets it. That takes no privilege.
+
+A listener by UDP registers anew after each command, and the stored reply is then out of date. With the file written once a second, one busy listener of 60 was still deaf after a crash. It is now written every 50 ms.
+
+Real processes in network namespaces, with 60 listeners, half of them by UDP:
+
+| all three edges | longest wait of a command by UDP, before | after, in two runs |
+|---|---|---|
+| are killed, and start 2 s later | over 85 s; 699 commands were never heard in the run | 3.0 and 2.8 s |
+| are off the network for 10 s, and start again | over 60 s | 12.6 and 12.7 s |
+
+Listeners by TCP were too busy in those runs to show anything. With the gateways' process frozen, it had 128 connections to the edges before a power cut, and still 128 at 25 s after their return. With the recall, 1 of 130 was left after a second.
+
+**Not tried:** a NAT, a firewall or a load balancer on the way, any of which may drop that SYN; and a large fleet. By arithmetic, 500,000 registrations take about 50 MB of file, and at least 10 s to recall.

@@ -2,13 +2,17 @@ package test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/edge/recall"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
@@ -67,7 +71,26 @@ func TestAListenerByUDPHearsACommandAfterEveryEdgeWasRestartedInTurn(t *testing.
 	}
 }
 
-// A killed edge tells nobody. The listener learns of the restarts when it confirms its last command.
+// A killed edge tells nobody, and the listener's next check is minutes away.
+func TestAListenerByUDPHearsACommandAfterEveryEdgeHasCrashed(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 3})
+	v, control := c.newActuator("valve"), c.client("control", 1)
+	v.follow(client.ConsumerConfig{Wake: client.WakeByUDP})
+	v.awaitSleep()
+	c.eventually("every edge has stored the listener's address", func() error {
+		for i := range c.Edges {
+			if former, err := recall.NewBook(c.Config.EdgeDir(i)).Former(0); !slices.ContainsFunc(former, func(l recall.Listener) bool { return len(l.Dismissal) > 0 }) {
+				return errors.Join(err, errors.New("one has not"))
+			}
+		}
+		return nil
+	})
+	c.must(local.Each(c.Edges, (*local.Node).Kill), local.Each(c.Edges, (*local.Node).Start))
+	v.order(control, "open")
+	v.expect("open")
+}
+
+// The edges have lost their listeners' addresses. The listener learns of the restarts when it confirms its last command.
 func TestAListenerByUDPThatMeetsARestartedEdgeRegistersAgain(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 3})
 	v, control := c.newActuator("valve"), c.client("control", 1)
@@ -79,8 +102,8 @@ func TestAListenerByUDPThatMeetsARestartedEdgeRegistersAgain(t *testing.T) {
 	batch, err := v.commands.Next(c.ctx())
 	c.must(err)
 	v.awaitSleep()
-	for _, e := range c.Edges {
-		c.must(e.Kill(), e.Start())
+	for i, e := range c.Edges {
+		c.must(e.Kill(), os.RemoveAll(filepath.Join(c.Config.EdgeDir(i), recall.File)), e.Start())
 	}
 	c.ready()
 	c.must(v.commands.Commit(c.ctx(), batch.Through))

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/nowait"
 	"corvale.example/harrowgate/internal/base/sparselog"
+	"corvale.example/harrowgate/internal/edge/recall"
 )
 
 const (
@@ -59,6 +61,8 @@ type Acceptor struct {
 	// Shook, if it is set before Serve, is told of each handshake that succeeds, and of the protocols
 	// that its hello offered. Peers has its result for as long as that connection is open.
 	Shook func(state tls.ConnectionState, offered []string) (peer any)
+	// Listeners, if it is set before Serve, is told of the sockets whose clients listen.
+	Listeners *recall.Book
 
 	maxSockets    int64
 	maxHandshakes int64
@@ -200,6 +204,7 @@ func (a *Acceptor) newSocket(tcp *net.TCPConn, host party, end func()) (*Socket,
 	limitUnsent(tcp)
 	a.sockets.Add(1)
 	s := &Socket{TCPConn: tcp, acceptor: a, transport: tcp, closer: tcp, evict: func() { _ = tcp.Close(); end() }}
+	s.ends = recall.Ends{Edge: addressOf(tcp.LocalAddr()), Client: addressOf(tcp.RemoteAddr())}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	h := a.parties.holderOf(host)
@@ -208,6 +213,12 @@ func (a *Acceptor) newSocket(tcp *net.TCPConn, host party, end func()) (*Socket,
 		h.turns = make(chan struct{}, max(1, a.maxHandshakes/2))
 	}
 	return s, h.turns
+}
+
+// addressOf returns zero for an address that the kernel did not give.
+func addressOf(a net.Addr) netip.AddrPort {
+	tcp, _ := a.(*net.TCPAddr)
+	return tcp.AddrPort()
 }
 
 // awaitHandshakeRoom counts another handshake, once there is room for it.

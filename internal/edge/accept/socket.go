@@ -5,6 +5,8 @@ import (
 	"io"
 	"net"
 	"sync/atomic"
+
+	"corvale.example/harrowgate/internal/edge/recall"
 )
 
 // A Socket is the TCP connection under a client's TLS connection. It counts
@@ -16,12 +18,14 @@ type Socket struct {
 	// transport is the handshake, then the TCP connection or what a door put in its place.
 	transport io.ReadWriter
 	closer    io.Closer
+	ends      recall.Ends
 
 	// Guarded by acceptor.mu.
-	holder *holder
-	place  *list.Element
-	peer   any    // see Acceptor.Shook
-	evict  func() // ends the connection to make room
+	holder  *holder
+	place   *list.Element
+	peer    any    // see Acceptor.Shook
+	evict   func() // ends the connection to make room
+	listens bool
 }
 
 // Divert makes TLS use t in place of the TCP connection, which t takes over. It
@@ -60,6 +64,17 @@ func (s *Socket) Dismiss() {
 	}
 }
 
+// Listens says that the client may wait in silence, so that it must be told if the edge restarts. It may be repeated.
+func (s *Socket) Listens() {
+	a := s.acceptor
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !s.listens && !s.closed.Load() && a.Listeners != nil {
+		s.listens = true
+		a.Listeners.Connected(s.ends)
+	}
+}
+
 func (s *Socket) Read(p []byte) (int, error) { return s.transport.Read(p) }
 
 func (s *Socket) Write(p []byte) (int, error) { return s.transport.Write(p) }
@@ -72,6 +87,9 @@ func (s *Socket) Close() error {
 	a := s.acceptor
 	a.mu.Lock()
 	a.parties.move(s, nil)
+	if s.listens {
+		a.Listeners.Closed(s.ends)
+	}
 	a.mu.Unlock()
 	defer a.sockets.Add(-1)
 	return s.closer.Close()

@@ -45,6 +45,7 @@ func (d *Door) ServeCommands(relay *reading.Relay) (_ *Commands, err error) {
 	c.arrivals.New = func() any { return new(datagrams.Arrival) }
 	relay.With(func(_ time.Duration, core *reads.Core) {
 		c.board, c.readers = core.Board(), datagrams.NewReaders(core, func() { nowait.Send(c.staged) })
+		c.readers.KeepsDismissals = true
 	})
 	d.commands = c
 	c.Lines, err = lines.New(c.serveLine)

@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"net"
+	"net/netip"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/datagrams"
 	"corvale.example/harrowgate/internal/edge/hub"
+	"corvale.example/harrowgate/internal/edge/recall"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -32,6 +34,8 @@ type Door struct {
 	OwnExpiry func() time.Time
 	// Rotation returns the one that the edge's certificate names.
 	Rotation func() datagrams.Rotation
+	// Listeners is told of those that register by UDP. It must be set before Run.
+	Listeners *recall.Book
 
 	hub           *hub.Hub // of the first group
 	layout        atomic.Pointer[layout]
@@ -176,14 +180,34 @@ func (c *counter) send(p *datagrams.Parcel, from, to int) {
 	d.sent.Add(uint64(to - from))
 	count := 0
 	for i := from; i < to; i++ {
-		if datagram, route := p.Append(out.buffer(count)[:0], i, unix, random); route.Line != nil {
+		switch datagram, route := p.Append(out.buffer(count)[:0], i, unix, random); {
+		case route.Line != nil:
 			route.Line.Send(datagram)
-		} else {
+		case p.KeptFor(i) > 0:
+			ends := recall.Ends{Edge: netip.AddrPortFrom(route.Edge, 0), Client: route.Gateway}
+			d.Listeners.Registered(recall.Listener{Ends: ends, Dismissal: datagram}, unix+uint32(p.KeptFor(i).Seconds()))
+		default:
 			out.address(count, datagram, route)
 			count++
 		}
 	}
-	if count == 0 {
+	d.transmit(out, count)
+}
+
+// Dismiss sends a listener of an earlier run of the edge the reply that ends its registration.
+func (d *Door) Dismiss(l recall.Listener) {
+	out := d.drafts.Get().(*batch)
+	defer d.drafts.Put(out)
+	route := datagrams.Route{Gateway: l.Client}
+	if from := l.Edge.Addr(); !from.IsUnspecified() {
+		route.Edge = from
+	}
+	out.address(0, append(out.buffer(0)[:0], l.Dismissal...), route)
+	d.transmit(out, 1)
+}
+
+func (d *Door) transmit(out *batch, count int) {
+	if count == 0 || len(d.sockets) == 0 {
 		return
 	}
 	// All the sockets have the same port, and senders that share one contend in the kernel.

@@ -1,6 +1,8 @@
 package datagrams
 
 import (
+	"time"
+
 	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -17,6 +19,7 @@ type reply struct {
 	start, end int // of its frame
 	mark       uint16
 	hint       bool
+	keptFor    time.Duration // see KeptFor
 }
 
 // stage adds a reply, with a message or without, if the request has paid for it.
@@ -62,6 +65,10 @@ func (p *Parcel) moveTo(other *Parcel) {
 
 // Len returns the number of replies.
 func (p *Parcel) Len() int { return len(p.replies) }
+
+// KeptFor returns 0 if reply i is to be sent. Otherwise it ends a listener's registration, which
+// lasts so long. It is to be kept, and sent only by a later run of the edge, which will lack its keys.
+func (p *Parcel) KeptFor(i int) time.Duration { return p.replies[i].keptFor }
 
 // Append appends reply i as a datagram, and returns where it goes.
 func (p *Parcel) Append(b []byte, i int, unix uint32, random seal.Random) ([]byte, Route) {

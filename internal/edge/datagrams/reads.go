@@ -98,6 +98,9 @@ func (d *Desk) TakeReads() (list []*Read) {
 
 // Readers stands before an edge's reads.Core as a Desk does before its edge.Core, and is used under the same lock.
 type Readers struct {
+	// KeepsDismissals says that the host takes the replies of Parcel.KeptFor.
+	KeepsDismissals bool
+
 	core      *reads.Core
 	staged    func()
 	parcel    Parcel
@@ -122,9 +125,21 @@ func (r *Readers) Start(now time.Duration, read *Read) {
 		}
 	case read.collect == nil:
 		c.way.back.Shrink()
-		r.core.Listen(now, &read.registration, c)
+		m := &read.registration
+		if r.core.Listen(now, m, c); r.KeepsDismissals && !m.Reliable && m.Lasts > 0 && r.core.WakerOf(m.Reader, m.ID) == reads.Waker(c) {
+			r.stageDismissal(read.way, min(m.Lasts, wire.MaxListen))
+		}
 	default:
 		r.core.Ask(now, reads.NewClient(c), read.collect)
+	}
+}
+
+// stageDismissal makes the reply that ends a registration by UDP: see Parcel.KeptFor.
+func (r *Readers) stageDismissal(w way, lasts time.Duration) {
+	w.back.SkipToLast()
+	if r.parcel.stage(&w, &wire.News{Result: wire.RetryLater}) {
+		r.parcel.replies[r.parcel.Len()-1].keptFor = lasts
+		r.staged()
 	}
 }
 

@@ -186,6 +186,7 @@ type running struct {
 
 func (c *cluster) edgeConfig() config.Edge {
 	return config.Edge{
+		Dir:     c.t.TempDir(),
 		Cluster: c.authority.Cluster(), Replicas: c.addresses, TicketKey: c.ticketKey,
 		Credential: c.credential(pki.EdgeName(0), pki.RoleEdge),
 		Listen:     config.EdgeAddresses{Binary: "127.0.0.1:0", HTTPS: "127.0.0.1:0"},

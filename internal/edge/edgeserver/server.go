@@ -29,6 +29,7 @@ import (
 	"corvale.example/harrowgate/internal/edge/kafkadoor"
 	"corvale.example/harrowgate/internal/edge/links"
 	"corvale.example/harrowgate/internal/edge/mqttdoor"
+	"corvale.example/harrowgate/internal/edge/recall"
 	"corvale.example/harrowgate/internal/edge/signing"
 	"corvale.example/harrowgate/internal/edge/streamdoor"
 	"corvale.example/harrowgate/internal/ops/config"
@@ -149,7 +150,8 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 	if err != nil {
 		return err
 	}
-	s.acceptor.Line = commands.Lines.Admit
+	listeners := listenerBook{recall.NewBook(cfg.Dir), s.hub, s.datagrams}
+	s.acceptor.Line, s.acceptor.Listeners, s.datagrams.Listeners = commands.Lines.Admit, listeners.Book, listeners.Book
 	calls = httpsdoor.Door{
 		Groups: s.live, Acceptor: s.acceptor, Cluster: cfg.Cluster.String(), Replicas: s.mostReplicas,
 		Patience: cmp.Or(options.CallPatience, DefaultCallPatience),
@@ -177,6 +179,8 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 	}
 	start(s.datagrams.Run)
 	start(commands.Run)
+	start(listeners.keep)
+	start(func(ctx context.Context) { listeners.recall(ctx, binary, mqtt) })
 	start(func(ctx context.Context) { s.kept.run(ctx, s.hub.Sparse.Warn) })
 	start(func(ctx context.Context) { s.desk.KeepSaving(ctx, cfg.Dir) })
 	start(func(ctx context.Context) { visitParent(ctx, cfg, s.hub.Log.Warn) })

@@ -120,6 +120,7 @@ func (l *Line) take(data []byte) bool {
 		case len(datagram) > 0:
 			if name := l.lines.serve(l, datagram); name != "" && !l.proved.Swap(true) {
 				l.accepted.Charge(name, l.end)
+				l.accepted.Listens()
 			}
 		case !checked:
 			checked = true

@@ -357,6 +357,7 @@ func (c *client) fetch(m *mqttconn.Fetch, groupCount int) (pause time.Duration) 
 	}
 	if c.readers == nil {
 		c.readers = map[uint32]reader{}
+		c.accepted.Listens()
 	}
 	own, found := c.readers[m.Reader]
 	if !found {

@@ -19,6 +19,7 @@ type readCall struct {
 func (st *stream) noteRead(out *edge.Outcome) readCall {
 	if st.reads == nil {
 		st.reads = reads.NewClient(st)
+		st.accepted.Listens()
 	}
 	st.conn.Core().ReadsServed(st.conn, int(st.served.Swap(0)))
 	return readCall{stream: st, read: out.Read, upTo: out.Continue, atHome: st.conn.ReadsAtHome()}

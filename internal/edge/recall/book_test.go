@@ -1,0 +1,80 @@
+package recall
+
+import (
+	"net/netip"
+	"os"
+	"reflect"
+	"testing"
+)
+
+func endsAt(port uint16) Ends {
+	return Ends{netip.MustParseAddrPort("127.0.0.1:7400"), netip.AddrPortFrom(netip.MustParseAddr("127.0.0.2"), port)}
+}
+
+func (b *Book) mustSave(t *testing.T) {
+	t.Helper()
+	if err := b.save(100); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func expectFormer(t *testing.T, dir string, want ...Listener) {
+	t.Helper()
+	if got, err := NewBook(dir).Former(100); err != nil || !reflect.DeepEqual(got, want) {
+		t.Fatalf("the next run finds %v, and not %v: %v", got, want, err)
+	}
+}
+
+func TestTheNextRunFindsTheListenersThatStillWait(t *testing.T) {
+	dir := t.TempDir()
+	b := NewBook(dir)
+	b.Connected(endsAt(1))
+	b.Connected(endsAt(2))
+	b.Registered(Listener{endsAt(3), []byte("old")}, 200)
+	b.mustSave(t)
+	b.Closed(endsAt(1))
+	b.Registered(Listener{endsAt(3), []byte("new")}, 200)
+	b.Registered(Listener{endsAt(4), []byte("end")}, 100)
+	b.mustSave(t)
+	expectFormer(t, dir, Listener{endsAt(2), []byte{}}, Listener{endsAt(3), []byte("new")})
+}
+
+func TestListenersAreKeptUntilARunHasRecalledThem(t *testing.T) {
+	dir := t.TempDir()
+	first, second := NewBook(dir), NewBook(dir)
+	first.Connected(endsAt(1))
+	first.mustSave(t)
+	second.Connected(endsAt(2))
+	second.mustSave(t)
+	expectFormer(t, dir, Listener{endsAt(1), []byte{}}, Listener{endsAt(2), []byte{}})
+	second.recalled.Store(true)
+	second.mustSave(t)
+	expectFormer(t, dir, Listener{endsAt(2), []byte{}})
+}
+
+func TestDamageCostsOnlyItsOwnRecord(t *testing.T) {
+	dir := t.TempDir()
+	var data []byte
+	for port := range uint16(3) {
+		data = appendRecord(data, 1, 200, Listener{Ends: endsAt(port)})
+	}
+	data[clientAt] ^= 1
+	if err := os.WriteFile(NewBook(dir).path, data[:len(data)-1], 0o600); err != nil {
+		t.Fatal(err)
+	}
+	expectFormer(t, dir, Listener{endsAt(1), []byte{}})
+}
+
+func TestTheFileDoesNotGrowWithListenersThatComeAndGo(t *testing.T) {
+	b := NewBook(t.TempDir())
+	for range 10 {
+		for port := range uint16(20_000) {
+			b.Connected(endsAt(port))
+			b.Closed(endsAt(port))
+		}
+		b.mustSave(t)
+		if info, err := os.Stat(b.path); err != nil || info.Size() > leastGrowth {
+			t.Fatalf("the file is %+v: %v", info, err)
+		}
+	}
+}

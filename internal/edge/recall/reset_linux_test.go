@@ -1,0 +1,66 @@
+package recall
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func must(t *testing.T, errs ...error) {
+	t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// halfOpen returns a connection whose other end has vanished without a word, as in a power cut.
+func halfOpen(t *testing.T, port *net.TCPListener, to string) (*net.TCPConn, Ends) {
+	client, err := net.DialTCP("tcp", nil, &net.TCPAddr{IP: net.ParseIP(to), Port: port.Addr().(*net.TCPAddr).Port})
+	must(t, err)
+	t.Cleanup(func() { _ = client.Close() })
+	server, err := port.AcceptTCP()
+	must(t, err)
+	raw, err := client.SyscallConn()
+	must(t, err)
+	dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+	must(t, raw.Control(func(fd uintptr) {
+		must(t, unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll))
+		must(t, server.SetLinger(0), server.Close())
+		time.Sleep(50 * time.Millisecond) // for the reset to be dropped
+		must(t, unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0))
+	}))
+	return client, Ends{server.LocalAddr().(*net.TCPAddr).AddrPort(), server.RemoteAddr().(*net.TCPAddr).AddrPort()}
+}
+
+func TestARecallEndsAConnectionThatOnlyTheClientStillHas(t *testing.T) {
+	port, err := net.ListenTCP("tcp", nil)
+	must(t, err)
+	t.Cleanup(func() { _ = port.Close() })
+	dir := t.TempDir()
+	client, ends := halfOpen(t, port, "127.0.0.1")
+	before := NewBook(dir)
+	before.Connected(ends)
+	before.mustSave(t)
+
+	must(t, client.SetReadDeadline(time.Now().Add(100*time.Millisecond)))
+	if _, err := client.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("the client found out by itself: %v", err)
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	done := make(chan error)
+	go func() {
+		_, err := NewBook(dir).Recall(ctx, 100, Ways{Ports: []*net.TCPListener{port}})
+		done <- err
+	}()
+	must(t, client.SetReadDeadline(time.Now().Add(30*time.Second)))
+	if _, err := client.Read(make([]byte, 1)); !errors.Is(err, unix.ECONNRESET) {
+		t.Errorf("the client's read ended with %v", err)
+	}
+	stop()
+	must(t, <-done)
+}
