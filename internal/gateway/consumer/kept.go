@@ -3,6 +3,7 @@ package consumer
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/cursor"
@@ -21,6 +22,8 @@ type kept struct {
 	commit         *Operation // under way
 	commitAt       time.Duration
 	refusal        error // of the last
+	// yieldsUntil is as far after the end of the last commit as that took: see Merge.yields.
+	yieldsUntil time.Duration
 
 	declined bool // by a full disk: wanted is offered again after offerEvery
 	awaited  bool // somebody waits until wanted is stored, so it is not optional
@@ -80,6 +83,7 @@ func (m *Merge) Declined() bool {
 func (p *part) store(now time.Duration) bool {
 	if op := p.commit; op != nil && op.Done {
 		p.commit, p.refusal, p.declined = nil, op.Err, op.Deferred && !p.awaited && p.wanted == p.storing
+		p.yieldsUntil = now + min(now-p.commitAt, stoppedAfter)
 		if op.Err == nil && !op.Deferred {
 			p.stored = p.storing
 		}
@@ -95,6 +99,15 @@ func (p *part) store(now time.Duration) bool {
 	p.commit.SetPlace(p.wanted)
 	p.Operate(p.commit)
 	return true
+}
+
+// yields reports whether a group lets another's batch go first. An owner that commits each batch waits for that batch's group.
+// If groups only took turns, one with slow commits would let each of the others pass one batch in that time.
+func (m *Merge) yields(now time.Duration, p *part) bool {
+	return now < p.yieldsUntil && slices.ContainsFunc(m.parts, func(other *part) bool {
+		first := other.tracks[0]
+		return other.yieldsUntil < p.yieldsUntil && len(first.batches) > 0 && !first.suspects && len(other.open) == 0
+	})
 }
 
 // deadline returns when store, or a caller of Committed, must next look.

@@ -221,6 +221,9 @@ func (m *Merge) Take(now time.Duration) (batch Batch, group int, ok bool, err er
 	for range turns {
 		m.turn = (m.turn + 1) % len(m.parts)
 		p := m.parts[m.turn]
+		if turns > 1 && m.yields(now, p) {
+			continue
+		}
 		err = p.tracks[0].err
 		if m.open {
 			batch, ok, err = p.Take(now)
