@@ -79,10 +79,13 @@ func (cs *commands) accept(conn *Conn, r *Request, asker Asker) *command {
 	return cmd
 }
 
+// isCall reports whether the command's client cannot tell an edge that is cut off from a slow cluster.
+func (cmd *command) isCall() bool { return cmd.kind == wire.KindPosition || cmd.kind == wire.KindFleet }
+
 func (cred *credential) count(cmd *command) {
 	cred.pending++
-	if cmd.kind == wire.KindPosition {
-		cmd.conn.positions++
+	if cmd.isCall() {
+		cmd.conn.calls++
 	}
 	cred.pendingWrites += int(cmd.writes)
 	if cmd.writes > 0 {
@@ -97,8 +100,8 @@ func (cs *commands) finish(cmd *command) {
 	cred := cmd.conn.credential
 	cred.inFlight.clear(cmd.slots)
 	cred.pending--
-	if cmd.kind == wire.KindPosition {
-		cmd.conn.positions--
+	if cmd.isCall() {
+		cmd.conn.calls--
 	}
 	cred.pendingWrites -= int(cmd.writes)
 	cred.unlink(cmd)

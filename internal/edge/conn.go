@@ -36,7 +36,7 @@ type Conn struct {
 	round       time.Duration // when its last round as a scout began
 	refused     diskRefusal
 	readsGroup  int
-	positions   int // its requests about positions that await their answers
+	calls       int // its requests about positions and fleet commands that await their answers
 	merges      merging
 	listens     bool // it has read, and so may be silent for as long as it waits
 	positioned  bool // it has been answered about a named position

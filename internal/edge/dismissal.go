@@ -83,10 +83,12 @@ func (c *Core) noteRequest(now time.Duration, conn *Conn) {
 // delays reports whether a connection's client would wait for less if the connection were closed.
 func (t *trouble) delays(conn *Conn) bool {
 	switch {
-	case conn.closer == nil || conn.identity.Role == Admin:
+	case conn.closer == nil:
 		return false
-	case conn.positions > 0 && (conn.terms == StreamTerms || conn.terms.Guest):
+	case conn.calls > 0 && (conn.terms == StreamTerms || conn.terms.Guest):
 		return true
+	case conn.identity.Role == Admin:
+		return false
 	case (conn.terms == StreamTerms || conn.terms == MQTTTerms) && conn.credential.pending > 0:
 		return t.outdone
 	}

@@ -84,3 +84,18 @@ func TestAConsumerDoesNotWaitForItsCommitAtAnEdgeThatIsCutOff(t *testing.T) {
 		})
 	}
 }
+
+// A commander's patience doubles with each silent edge, so after an outage it would wait here for up to a minute.
+func TestACommanderDoesNotWaitAtAnEdgeThatIsCutOff(t *testing.T) {
+	o := &outage{world: newWorld(t, 100, Config{})}
+	commander := o.open(Identity{Name: "control", Role: Gateway, Speaks: wire.LatestFormat}, StreamTerms)
+	o.core.Uplink.Down(0)
+	commander.send((&wire.FleetRequest{Token: 1, Op: wire.FleetStatus, ID: []byte("a")}).Append(nil))
+	for range 4 {
+		o.ping()
+		o.core.Tick(o.now)
+	}
+	if commander.reason != errDismissed {
+		t.Errorf("after 2 s it has been told %v", commander.reason)
+	}
+}

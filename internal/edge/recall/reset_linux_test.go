@@ -23,6 +23,7 @@ func halfOpen(t *testing.T, port *net.TCPListener, to string) (*net.TCPConn, End
 	client, err := net.DialTCP("tcp", nil, &net.TCPAddr{IP: net.ParseIP(to), Port: port.Addr().(*net.TCPAddr).Port})
 	must(t, err)
 	t.Cleanup(func() { _ = client.Close() })
+	must(t, client.SetKeepAlive(false)) // its probes would find out too
 	server, err := port.AcceptTCP()
 	must(t, err)
 	raw, err := client.SyscallConn()

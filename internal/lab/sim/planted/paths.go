@@ -18,6 +18,6 @@ var pathUnitBugs = map[bug][]string{
 		"edge/uplink", "TestALatePathSendsClientsAwayOnlyWhileAnotherEdgeIsSound"),
 	{"paths: a full link counts as a fault", edgePaths, "s.to[i].link.carried += len(b.frame)", "s.to[i].link.carried = 0"}: unitTest(
 		"edge/uplink", "TestAFullLinkIsNoFault"),
-	{"paths: a commit waits at an edge that is cut off", edgeDismissal, "case conn.positions > 0 &&", "case false &&"}: unitTest(
+	{"paths: a commit waits at an edge that is cut off", edgeDismissal, "case conn.calls > 0 &&", "case false &&"}: unitTest(
 		"edge", "TestAConsumerDoesNotWaitForItsCommit"),
 }

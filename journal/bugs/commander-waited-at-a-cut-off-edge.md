@@ -1,0 +1,8 @@
+# A commander waited for half a minute after the cluster was back
+
+- **Found by:** an independent test, by a model.
+- **How it showed:** One site was partly cut off. Writes resumed after 34 s, but a `Commander.Send` waited until the link was mended, at 60 s.
+- **Cause, from reading:** A commander doubles its patience at each silent edge, from 2 s. After 30 s of an outage it gives the next edge 32 s, and that one was in the site that was cut off.
+- **Fix:** An edge that is cut off [closes a connection](../../docs/internals/edges.md#dismissing-clients) that awaits an answer about a fleet command.
+- **Test:** `TestACommanderDoesNotWaitAtAnEdgeThatIsCutOff` in `internal/edge`.
+- **What remains:** An edge that is frozen or off can still take that long, once, after an outage of the whole group.
