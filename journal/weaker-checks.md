@@ -24,7 +24,7 @@ A model that wrote none of the changes reviewed them, from `d6833629` (0.5.0) to
 | An entry that was only fetched counts towards a view's slowest commit. | Sound. It can raise the allowance, but such an entry's deadlines are now checked. |
 | A simulated replica may stop with `ErrReopen` or `ErrDeviceFailed`. | Sound, now that each needs a read error in that run. |
 | A shared subscription's record may come late on an ended connection. A discarded retained message is not owed. | Narrow. Both need a record that had gone. |
-| Eighteen planted bugs moved from the simulator to unit tests. | Nothing shows any longer that its oracles catch them. |
+| Eighteen planted bugs moved from the simulator to unit tests. | Mended: the simulator [catches all again](#the-eighteen-planted-bugs). |
 | CI no longer runs `TestLoopingDevicesDoNotDelayNewcomers`. | It could not fail on its limit then. Only a unit test guards the fix. |
 | The test of reconnect storms also gives no verdict if a node waited for a processor. | On a busy machine it can miss a storm. |
 | `finishRestore` passes `--without-names`. | Its callers cannot notice a needless refusal. |
@@ -47,3 +47,40 @@ A model that wrote none of the changes reviewed them, from `d6833629` (0.5.0) to
 - **[Pipelines](bugs/exec-passed-records-left-in-a-pipe.md)** and **[clean bridges](bugs/mqtt-clean-bridge-dropped-commands.md):** failed attempts, and no proofs.
 
 All of these are recorded as open.
+
+## The eighteen planted bugs
+
+This section is by the model that mended them. They had moved because only a rare seed caught each, and such a catch is lost whenever the draws shift.
+The first 150 seeds caught four of the 17 that were tried. Each of the 18 now has a story that fails with the bug and passes without it.
+
+| bug | why the simulator missed it | what catches it |
+|---|---|---|
+| A low MQTT tag is taken for a repeat. | Few clients both tag and shuffle. | A story, and 10 of 98 seeds of `-focus mqtt`. |
+| A retained message is sent after its expiry. | Few seeds have retained messages with expiries. | A story, and 2 of 276 seeds of `-focus mqtt,clocks`. |
+| A primary raises the limits only once. | With four topics, one rise was enough. | A story. Seeds with growth now write to 40 more topics, and seed 71 caught it. |
+| The primary goes by its own memory. | Such small tables fitted nearly any memory. | A story, and now 10 of 117 seeds of `-focus growth`. |
+| A listener that is behind is registered. | A valve that has lost every line reads unasked. | A story in which one line stalls, and another edge restarts. |
+| A reader that missed a split has caught up. | The oracle asks only for the records from before the reader began. | A story that moves that moment past the split. |
+| The feed serves the log from before a split. | Every such reader had a name, so its first answer came from a replica. | A story with a reader that has none. |
+| A lagging replica fences the new worker. | The story's edge never asked the backup that lagged. | That story, with each backup in turn. |
+| A lagging replica calls a new view lost. | A backup must miss a view and still look current. | A story of the same form. |
+| A stale replica shows another cluster's position. | It needs an edge whose last barrier is older than the cursor. | A story, and seed 95. |
+| An edge's id is given out twice. | Another rule parts two operators who ask at once. | A story, and seed 75. |
+| A reader without a cursor is given the first group. | It was not missed, in its present form. | An older story, and seed 67. |
+| A cursor of too few groups is accepted. | A second rule refuses the first read, so only the refusal's words changed. | The bug now passes both rules, and an older story catches it. The first form keeps its unit test. |
+| A consumer follows a position that was made anew. | No oracle judged the advance itself. | A new check of every logged advance, a story, and seed 140. |
+| Asking again does not renew a receipt's protection. | No gateway lost every answer for longer than a lease, among many others. | A story. |
+| A gateway waits for a restored session's gap. | An idle gateway begins a new session, and all were idle before a restore. | A story with a write under way. |
+| After a restore the old session takes a write. | The oracle accepts *unknown* there. | A story that requires *acknowledged*. |
+| One dip of the rate is a new trouble. | No story's rate dipped on purpose. | A story that counts handovers. |
+
+The seeds are those of the commits that were measured, and will shift. No story or new check found a lost or doubled record in the product.
+
+**The count of handovers.** The first story allowed 4 in one minute of dips. Eight runs had given 1 to 3 without the bug, and 5 or 6 with it.
+It failed as soon as the links between replicas changed, and was withdrawn. The present one has shallower dips, for three minutes.
+Ten runs gave 4 to 8 handovers without the bug, and 11 to 16 with it, so the limit is 40 for four runs together.
+
+Two things that those runs showed have not been traced:
+
+- Six handovers in three minutes are more than the back-off alone should allow.
+- When every link dips to an eighth of its speed for 150 to 250 ms, every 2 s, primaries give way as hindered up to 11 times a minute, though all share the trouble.

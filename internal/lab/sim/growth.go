@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 
@@ -33,6 +34,9 @@ func (p *plan) memoryOf(replica int) func() int64 {
 	}
 	return func() int64 { return p.Memory[replica] }
 }
+
+// furtherTopic returns one of enough topics for a limit of 3 to be raised several times. They all fit in a limit of 64.
+func (w *World) furtherTopic() string { return fmt.Sprint("b/further/", w.rand.IntN(40)) }
 
 // meddleWithLimits has an operator fix the limit of the topics while the primary may be raising it, and later perhaps free it again.
 func (w *World) meddleWithLimits() {

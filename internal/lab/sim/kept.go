@@ -30,6 +30,8 @@ var strayFollowers = []struct {
 // topic chooses the topic of a device's next write.
 func (w *World) topic() string {
 	switch {
+	case w.plan.Strays == 0 && w.plan.Memory != nil && w.chance(0.3):
+		return w.furtherTopic()
 	case w.plan.Strays == 0:
 		return pick(w.rand, topics[w.rand.IntN(4)], topics[w.rand.IntN(5)])
 	case w.strays < maxStrays && w.chance(w.plan.Strays):
