@@ -43,9 +43,15 @@ type kafkaMember struct {
 	giveUpAt    time.Duration
 }
 
-func (w *World) addKafkaGroup(seed uint64) {
+// newKafkaGroup returns one without members.
+func (w *World) newKafkaGroup(seed uint64) *kafkaGroup {
 	g := &kafkaGroup{w: w, dice: rand.New(rand.NewPCG(seed, 0x6b61_666b_61)), coordinators: map[*process]*kafkagroups.Coordinator{}}
 	g.generations, g.fetched, w.kafka = map[string]int32{}, map[wire.Commit]bool{}, g
+	return g
+}
+
+func (w *World) addKafkaGroup(seed uint64) {
+	g := w.newKafkaGroup(seed)
 	for range 1 + g.dice.IntN(3) {
 		w.self.every(20*ms, (&kafkaMember{kafkaGroup: g, giveUpAt: pick(g.dice, 0, 0, time.Second)}).act)
 	}
