@@ -69,7 +69,7 @@ func (b *Broker) next() bool {
 	return true
 }
 
-// topicOfWrite is topicFor the running command's write i.
+// topicOfWrite is topiclog.State.TopicFor for the running command's write i.
 func (b *Broker) topicOfWrite(i int) flat.Ref {
 	a := &b.ahead
 	guess := a.guesses[b.entry.FirstTopic+i-a.guessed]

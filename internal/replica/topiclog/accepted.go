@@ -9,8 +9,8 @@ import (
 	"corvale.example/harrowgate/internal/replica/logread"
 )
 
-// An acceptance is what a named position knows of losses. Both fields are moments (see losses.go), and
-// are 0 when they would make no difference, as for nearly all positions.
+// An acceptance says which lost records do not make a named position truncated. Both fields are times of loss, called
+// moments (see losses.go). They are 0 when they would make no difference, as for nearly all positions.
 type acceptance struct {
 	// accepted is wire.Place.Accepted, for the readers that begin at the position.
 	accepted wire.Commit
@@ -189,7 +189,7 @@ func (l *ledger) addPositions(s *search, read *wire.Fetch, discards *logread.Dis
 		if own {
 			accepted = max(accepted, p.discards)
 		}
-		// A waiver goes by the records' numbers, so it would also excuse what a later discard has released.
+		// A waiver goes by the records' numbers, so it would also cover what a later discard has released.
 		if own && (l.hasMoments || discards.ReachBetween(read.Prefix, p.discards, none) <= read.After) {
 			s.accepted = max(s.accepted, p.accepted)
 		}

@@ -137,7 +137,7 @@ func (r Appraiser) position(p *wire.Position) Appraisal {
 	c := r.st.ownPosition(p)
 	switch {
 	case len(p.Name) == 0:
-		return Appraisal{Use: NoUse} // see decodePosition
+		return Appraisal{Use: NoUse} // see DecodePosition
 	case c == nil && r.namesPin(p):
 		return Appraisal{Use: Unblocks}
 	case c == nil:

@@ -197,7 +197,7 @@ func (st *State) markNewNotTruncated(ref flat.Ref) {
 //
 // A deleted topic stays in the checkpoint's list, without a name. Its count of records is the number of the next free one.
 //
-//	| the first free topic | (prefix | discard | through | released | removing | visited | excused | loss, from format 5 on)... |
+//	| the first free topic | (prefix | discard | through | released | removing | visited | shelves done | loss, from format 5 on)... |
 var DeletionsSection = checkpoint.Section[*State]{
 	Name: "deletions", Since: rule.GradualDeletion,
 	Capture: func(st *State) checkpoint.Image {

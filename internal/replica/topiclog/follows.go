@@ -26,7 +26,7 @@ type Follower struct {
 }
 
 // A RegisterMark says how much of the register the cluster has been told of. The
-// broker only stores it.
+// state only stores it.
 type RegisterMark struct{ Size, Hash uint64 }
 
 // Unsure says that the list of gateways may be incomplete, because version 0.4.0 found the group to be restored.

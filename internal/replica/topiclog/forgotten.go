@@ -10,8 +10,8 @@ import (
 	"corvale.example/harrowgate/internal/replica/checkpoint"
 )
 
-// A forgotten prefix had records released up to some number, and it is no longer
-// known of which topics: they were dropped, or that happened in format 1.
+// A forgotten is all that the ledger keeps of a prefix whose topics were deleted, or were released in format 1:
+// that some of their records were released, up to a commit number.
 type forgotten struct {
 	prefix   string
 	released wire.Commit

@@ -116,7 +116,7 @@ func (k *kafkaCall) groups() (groups []*offsets.Group) {
 	return groups
 }
 
-// decide sets the answer and the groups that change. It changes nothing in the broker.
+// decide sets the answer and the groups that change. It changes nothing in the state.
 func (k *kafkaCall) decide() {
 	if k.answer.Result == wire.OK && k.Name != "" {
 		k.answer.Result = k.checkPosition()

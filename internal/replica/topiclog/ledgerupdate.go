@@ -34,7 +34,7 @@ type updates struct {
 	released   atomic.Uint64
 }
 
-// stage is set, except that the ledger does not show the change until it is flushed.
+// stage queues a change to a topic's extent. Readers see it once it is flushed.
 func (l *ledger) stage(topics *topics, ref flat.Ref, e extent) {
 	switch old, entered := l.topic(ref); {
 	case !entered:

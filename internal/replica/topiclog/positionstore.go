@@ -15,7 +15,7 @@ import (
 )
 
 // positionStore keeps the named positions packed, in about 80 bytes each and without pointers, since every gateway may have one.
-// The rest of the broker works on unpacked copies.
+// The rest of the package works on unpacked copies.
 type positionStore struct {
 	pool   flat.Pool[packedPosition]
 	extras flat.Pool[positionExtra]

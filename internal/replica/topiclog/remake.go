@@ -104,7 +104,7 @@ func (st *State) Remake(n Name) error {
 	return nil
 }
 
-// remakeSubscription gives the positions that remakeName has just made their filter and their root.
+// remakeSubscription gives the positions that Remake has just made their filter and their root.
 func (st *State) remakeSubscription(n Name) {
 	for index := range max(n.Shares, 1) {
 		ref := st.consumers.find(consumerName{name: n.Name, index: index})

@@ -49,7 +49,7 @@ type sweep struct {
 	visited int // topics, in the current pass
 }
 
-// A sweepResult says that no record up to through holds the log.
+// A sweepResult says that no record up to through keeps the log from being trimmed.
 type sweepResult struct {
 	through wire.Commit
 	topic   flat.Ref // has the record that ends the run; 0 if the pass's start does

@@ -10,7 +10,7 @@ import (
 
 // This file says what an operator needs to know to finish a restore.
 
-// A RestoreReview is the broker's part of what the operator is
+// A RestoreReview is the log's part of what the operator is
 // shown. Each list has at most its first reviewNames elements.
 type RestoreReview struct {
 	// The operator sets these two, which say what kind of record the topics that gateways read have.

@@ -29,7 +29,7 @@ func (c *consumer) claim() wire.Claim { return wire.Claim{Share: c.share(), Hold
 // fences reports whether an operation comes from another reader than the share's.
 func (c *consumer) fences(p *wire.Position) bool { return c.holder != p.Holder }
 
-// A holding is one share that a reader has, with all that a read can have in common with it beside the claim.
+// A holding is one share that a reader has. A read names no position, so it is matched by its credential and prefix.
 type holding struct {
 	position flat.Ref
 	reader   uint64 // see wire.ReaderOf
@@ -62,7 +62,7 @@ func (st *State) dropShares(first *consumer) {
 }
 
 // fenceHolder takes a share from its reader. A read does not say which name it is of, so from
-// format 4 on the reader also loses the share of any other name that would vouch for the same reads.
+// format 4 on the reader also loses the share of any other name that would permit the same reads.
 func (st *State) fenceHolder(ref flat.Ref) {
 	c := *st.consumers.at(ref)
 	for _, h := range slices.Clone(st.consumers.holders[c.claim()]) {

@@ -20,7 +20,7 @@ type waiver struct {
 	opened wire.Commit // where the position was made, if it follows a deleted one; or else 0
 }
 
-// waiverAsAcceptance withdraws the part of a waiver that excuses records from after the position was made.
+// waiverAsAcceptance withdraws the part of a waiver that covers records from after the position was made.
 // What that part says of deleted topics stays, unless another position's reader could be misled by it.
 func (c *consumer) waiverAsAcceptance() acceptance {
 	if c.opened != 0 {
