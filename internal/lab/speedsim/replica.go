@@ -135,7 +135,7 @@ func (r *replicaHost) dial(other *replicaHost) {
 // Send implements replica.Host.
 func (r *replicaHost) Send(to int, m vsr.Message) {
 	p := r.peers[to]
-	if p == nil {
+	if lost := r.w.losesLargePackets; p == nil || lost != nil && m.Channel() != vsr.ChannelControl && lost(r, r.w.replicas[to]) {
 		return
 	}
 	parts := vsr.Encode(m, vsr.MessageVersion)

@@ -32,6 +32,8 @@ type Options struct {
 	Scale    float64
 	Replicas int // 5
 	Edges    int // 10 at scale 1, and fewer in proportion, but at least leastEdges
+
+	prepare func(*world) // if set, a test adds its own faults or checks
 }
 
 // leastEdges are enough for the primary to pace them, as it does a whole fleet's. Fewer
@@ -61,6 +63,9 @@ type world struct {
 	consumers []*consumer
 	ring      *seal.Ring
 	meter     *meter
+
+	// losesLargePackets, if set, says between which replicas only control messages pass.
+	losesLargePackets func(from, to *replicaHost) bool
 }
 
 // Run simulates a scenario, which is given at its full size. The scenario's seed also
@@ -86,6 +91,9 @@ func Run(s *scenario.Scenario, o Options) (report *Report, err error) {
 		}
 	}()
 	w.start(o)
+	if o.prepare != nil {
+		o.prepare(w)
+	}
 	w.runUntil(at(s.Duration))
 	return w.meter.report(), nil
 }
