@@ -2,10 +2,12 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"corvale.example/harrowgate/internal/lab/slow"
+	"corvale.example/harrowgate/internal/replica/health"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -201,5 +203,54 @@ func TestAPrimaryThatIsHinderedAgainAndAgainStillResignsInTime(t *testing.T) {
 				return cast[0].leads()
 			})
 		}
+	})
+}
+
+// Only the primary's paths are loaded, so only they stall when every link dips. Each successor fares the same.
+func TestDipsOfAllLinksInAShortageDoNotKeepChangingThePrimary(t *testing.T) {
+	slow.Skip(t)
+	t.Parallel()
+	for _, dip := range []time.Duration{150 * ms, 200 * ms, 250 * ms} {
+		script(t, busyPlan(), func(w *World, _ []*machine) {
+			w.feed(4)
+			w.narrowAll(feedRate / 2)
+			w.runFor(40 * time.Second)
+			hindered, gaveWay := 0, map[*machine]uint64{}
+			w.self.every(20*ms, func() {
+				for _, m := range w.machines {
+					h := m.node.Status().Health
+					if h.GaveWay != gaveWay[m] && h.Cause == health.Hindered {
+						hindered++
+					}
+					gaveWay[m] = h.GaveWay
+				}
+			})
+			for range 30 {
+				w.narrowAll(feedRate / 16)
+				w.runFor(dip)
+				w.narrowAll(feedRate / 2)
+				w.runFor(2*time.Second - dip)
+			}
+			w.expect(hindered == 0, fmt.Sprintf("no primary gave way for its paths, but %d did", hindered))
+		})
+	}
+}
+
+func TestASiteThatLosesLargePacketsInAShortageIsLeftInTime(t *testing.T) {
+	slow.Skip(t)
+	t.Parallel()
+	script(t, busyPlan(), func(w *World, cast []*machine) {
+		w.feed(4)
+		w.narrowAll(feedRate / 2)
+		w.runFor(40 * time.Second)
+		w.until("a replica led", func() bool { return w.primary() != nil })
+		site := func(i int) bool { return i == cast[0].index || i == cast[1].index }
+		first := slices.Index(cast, w.primary())
+		cast = slices.Concat(cast[first:], cast[:first])
+		w.network.intercept = func(from, to int, m vsr.Message) bool {
+			return site(from) != site(to) && m.Channel() != vsr.ChannelControl
+		}
+		w.runFor(2200 * ms)
+		w.expect(w.primary() != nil && !site(w.primary().index), "a replica of another site led")
 	})
 }

@@ -22,6 +22,8 @@ const (
 	// unfitFor is how long a primary has a trouble before it gives way. It lets the peers' beats
 	// show a trouble that they share.
 	unfitFor = 250 * time.Millisecond
+	// In a shortage, a primary whose paths have stalled stays for up to mostHindered longer.
+	mostHindered = 900 * time.Millisecond
 	// After lastingTrouble it also gives way to a backup that has lately had such a trouble, and has recovered.
 	lastingTrouble = 2 * time.Second
 	// Where a quorum's round trip and write take longer than hurry, a term lasts for settlingSteps of those.
@@ -65,6 +67,7 @@ type evidence struct {
 	queued   spell // and this primary has no time to spare
 	falling  spell // short of a backup's promise, while writes queue
 	unfit    spell
+	hindered spell
 	standIn  spell
 	troubled spell // it is starved or lags, whatever the backups do
 	// congested is for how long its link has been fuller than a backup's. A small difference counts for less.
@@ -108,6 +111,10 @@ func (m *Monitor) chooseHeir() (heir int, cause string) {
 	if !m.leading() || m.outlook.HandingOver {
 		return -1, ""
 	}
+	if heir = m.unhinderedBackup(); heir >= 0 {
+		return heir, Hindered
+	}
+
 	heir, cause = m.fitterBackup()
 	t.unfit.add(heir >= 0, m.elapsed)
 	if heir >= 0 && t.unfit.lasted(unfitFor+m.forbearance) {
@@ -229,6 +236,22 @@ func (m *Monitor) patience(i int) time.Duration {
 	return leisure << min(doublings, mostDoublings)
 }
 
+// unhinderedBackup returns the backup to which this primary should give way because its paths fail, or -1.
+// In a shortage only the primary's paths are loaded, so each primary's may stall in turn. Once several
+// have led, only a stall that goes on counts, and it must go on for longer.
+func (m *Monitor) unhinderedBackup() int {
+	own, t := &m.replicas[m.self], &m.term
+	t.hindered.add(own.Outreached && (own.Blocked || m.history.successors < 2), m.elapsed)
+	if t.hindered.lasted(unfitFor + min(m.backOff()-hurry, mostHindered) + m.forbearance) {
+		for _, i := range m.order {
+			if p := &m.replicas[i]; i != m.self && p.Live && p.Member && p.Able {
+				return i
+			}
+		}
+	}
+	return -1
+}
+
 // fitterBackup returns a backup that is free of a trouble which this primary has, or -1.
 // Such a primary gives way even if no write is waiting.
 func (m *Monitor) fitterBackup() (heir int, cause string) {
@@ -237,8 +260,6 @@ func (m *Monitor) fitterBackup() (heir int, cause string) {
 	lasting := m.term.troubled.lasted(lastingTrouble)
 	free := func(p *replica) bool { return p.sound() && (lasting || m.now >= p.ailingTo) }
 	switch {
-	case own.Outreached:
-		cause, need, free = Hindered, 1, func(p *replica) bool { return p.Live && p.Member }
 	case m.anyLive(func(p *replica) bool { return p.reach() > own.reach() && (!own.linked || p.inStep() && p.Able) }):
 		// Even a full one answers repeats.
 		cause, need, free = Unlinked, 1, func(p *replica) bool { return p.reach() > own.reach() && p.inStep() }
@@ -258,7 +279,7 @@ func (m *Monitor) fitterBackup() (heir int, cause string) {
 	for _, i := range m.order {
 		if p := &m.replicas[i]; i != m.self && free(p) {
 			need--
-			if heir < 0 && (m.candidate(i) || (cause == Unlinked || cause == Stalled || cause == Hindered) && p.Able) {
+			if heir < 0 && (m.candidate(i) || (cause == Unlinked || cause == Stalled) && p.Able) {
 				heir = i
 			}
 		}

@@ -61,8 +61,9 @@ type Sight struct {
 	Done     Op   // it has synced and applied the log through here
 	Unsynced Op   // how many entries wait for its disk
 	Hears    uint64
-	// Outreached is set only in its sight of itself: it is hindered, and a peer that could lead is not.
-	Outreached bool
+	// These two are set only in its sight of itself. See paths.go.
+	Outreached bool          // it is hindered, and a peer that could lead is not
+	Blocked    bool          // it is hindered just now, and not only by doubts
 	Trip       time.Duration // of a message there and back
 	Trips      Trips
 	Note       Note
@@ -80,7 +81,7 @@ func (r *Replica) Sight(i int) Sight {
 		return Sight{
 			Live: true, Member: r.member(), Leading: r.mode == leading, Governed: !r.complaining(), Able: r.able(),
 			Stalled: r.diskStalled(), Roomless: r.roomless(), Head: r.log.head().Op, Done: r.done(), Unsynced: r.log.head().Op - r.writer.synced,
-			Outreached: r.outreached(),
+			Outreached: r.outreached(), Blocked: r.blocked(),
 		}
 	}
 	p := &r.peers[i]

@@ -102,12 +102,20 @@ func (p *path) begin(boot uint64, from time.Duration) { *p = path{boot: boot, de
 
 // hindered reports whether fewer than a quorum would store this replica's entries without delay.
 func (r *Replica) hindered() bool {
+	return r.lacksQuorum(func(i int) bool { return !r.paths.from[i].inDoubt(r.now) && r.peers[i].Doubts&(1<<r.cfg.Index) == 0 })
+}
+
+// blocked is hindered, without regard to the paths' past.
+func (r *Replica) blocked() bool { return r.lacksQuorum(func(int) bool { return true }) }
+
+// lacksQuorum counts the replicas that could store an entry just now, and whose paths pass a further test.
+func (r *Replica) lacksQuorum(trusted func(peer int) bool) bool {
 	return r.count(func(i int) bool {
 		if i == r.cfg.Index {
 			return !r.diskStalled()
 		}
 		p := &r.peers[i]
-		return r.isLiveMember(i) && !p.Stalled && !r.paths.from[i].inDoubt(r.now) && p.Hears&^p.Doubts&(1<<r.cfg.Index) != 0
+		return r.isLiveMember(i) && !p.Stalled && !r.paths.from[i].stalled && p.Hears&(1<<r.cfg.Index) != 0 && trusted(i)
 	}) < r.cfg.quorum()
 }
 
