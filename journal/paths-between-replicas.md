@@ -9,7 +9,7 @@ Two special cases covered parts of this kind. A primary resigned if its quorum s
 
 ## The choice
 
-One rule, in `vsr/paths.go`, replaces both. [Health](../docs/internals/health.md) states it. Each replica judges the path from each peer by what arrives on the connections for entries,
+One rule, in `vsr/paths.go`, replaces both. [Health](../docs/internals/health.md#paths-between-replicas) states it. Each replica judges the path from each peer by what arrives on the connections for entries,
 where full-size probes keep it from being idle. A replica that could not get an entry stored by a quorum is *hindered*, and does not lead while another is not.
 
 - The rule compares. Where all are hindered, as in an overload or when most disks stall, nothing changes.
@@ -25,6 +25,7 @@ where full-size probes keep it from being idle. A replica that could not get an 
 | Lower TCP's least wait of 200 ms, so that a lost beat is repeated within the failure timeout | Only recent kernels let a socket do that. Not built. |
 | Probes, and a path has stalled after 0.6 s without one | Built. It ended the loss of large packets. At 20% loss the longest gap in writes was still 1.6 s, and at 40% outward the p99 was 1.9 s. |
 | **The same, and also after 150 ms without a beat** | Beats are seven times as frequent, so they find loss sooner. See below. |
+| Give way for doubts in a shortage too | Built. When all links of a simulated shortage dipped every 2 s, primaries gave way 2 to 7 times a minute, since only a primary's paths are loaded. Now none does. |
 | Doubt a path for 1 s after a stall, doubling to 16 s | Built. After a lossy link was mended, `handover` was refused for all of its 10 s. Now 0.125 s, fourfold to 8 s. |
 
 ## Measured
@@ -53,6 +54,9 @@ Times are in seconds.
 We had expected random loss to stop writes too. It did not: a lost beat waits 200 ms for TCP, which already brings an election. The rule only keeps the lossy site from winning the next.
 
 A probe is one packet, 6.7 times a second. That adds 10 KB/s to each path, or 60 KB/s with jumbo frames.
+
+In the same rig with three replicas, and with the fault at one machine or on one link between sites, no gap was over 0.4 s.
+One seed of the simulator in ten ends with such a fault at the primary's site, and allows a gap of 2.2 s.
 
 ## What cannot be ridden out
 

@@ -20,7 +20,7 @@ type enduringFault func(w *World, r *rand.Rand) (check func())
 // runFaults runs the time with faults, and any enduring fault that the seed chooses.
 func (w *World) runFaults(seed uint64) {
 	r := rand.New(rand.NewPCG(seed, 0x6c61_7374))
-	fault := pick[enduringFault](r, nil, nil, nil, nil, nil, nil, halfWorkingEdgeForGood, cutEdgeForGood, crowdForGood, lowerBudgetsForGood)
+	fault := pick[enduringFault](r, nil, nil, nil, nil, nil, halfWorkingSiteForGood, halfWorkingEdgeForGood, cutEdgeForGood, crowdForGood, lowerBudgetsForGood)
 	if fault == nil || len(w.cluster.groups) > 1 {
 		w.runFor(w.plan.Length)
 		return

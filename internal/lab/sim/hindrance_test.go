@@ -57,30 +57,14 @@ func TestAPrimaryWhoseBareQuorumStoresNothingIsReplaced(t *testing.T) {
 // sites are the places in a cast of the replicas of three sites. The primary is in the first.
 var sites = [][]int{{0, 1}, {2, 3}, {4}}
 
-// betweenSites has a fault apply from the first site to the others, or the other way, or both.
-func betweenSites(cast []*machine, direction string, apply func(from, to int)) {
-	for _, near := range cast[:2] {
-		for _, far := range cast[2:] {
-			if direction != "in" {
-				apply(near.index, far.index)
-			}
-			if direction != "out" {
-				apply(far.index, near.index)
-			}
-		}
-	}
-}
-
 // Both replicas of the site hold entries that the others lack, so theirs are the newest logs.
 func TestASiteThatLosesLargePacketsLeadsNoMoreUntilItIsMended(t *testing.T) {
 	t.Parallel()
 	for _, direction := range []string{"in", "out", "both"} {
 		t.Run(direction, func(t *testing.T) {
 			script(t, tempoPlan(), func(w *World, cast []*machine) {
-				var lost [vsr.MaxReplicas][vsr.MaxReplicas]bool
 				w.longestGap(time.Second)
-				betweenSites(cast, direction, func(from, to int) { lost[from][to] = true })
-				w.network.intercept = func(from, to int, m vsr.Message) bool { return lost[from][to] && m.Channel() != vsr.ChannelControl }
+				w.impairSite(pathFault{large: true, out: direction != "in", in: direction != "out"}, cast[0].index, cast[1].index)
 				gap := w.longestGap(3 * time.Second)
 				w.expect(gap < 1500*ms, fmt.Sprintf("writes went on, but none was answered for %v", gap))
 				heir := w.primary()
@@ -91,13 +75,51 @@ func TestASiteThatLosesLargePacketsLeadsNoMoreUntilItIsMended(t *testing.T) {
 				w.longestGap(15 * time.Second)
 				w.expect(w.primary().node.Status().View == view, "the view stayed")
 
-				w.network.intercept = nil
+				w.network.site = nil
 				w.runFor(3 * time.Second)
 				heir.run(func() { _ = heir.node.Handover(cast[1].index) })
 				w.until("a replica of the mended site led", cast[1].leads)
 			})
 		})
 	}
+}
+
+// Lost beats bring an election anyway. But the site would lead again at the next change.
+func TestALossySiteSoonLeadsNoMore(t *testing.T) {
+	slow.Skip(t)
+	t.Parallel()
+	for _, loss := range []float64{0.05, 0.1, 0.2, 0.4, 0.6} {
+		for _, direction := range []string{"in", "out", "both"} {
+			t.Run(fmt.Sprint(loss, " ", direction), func(t *testing.T) {
+				script(t, tempoPlan(), func(w *World, cast []*machine) {
+					w.impairSite(pathFault{loss: loss, out: direction != "in", in: direction != "out"}, cast[0].index, cast[1].index)
+					gap := w.longestGap(5 * time.Second)
+					w.expect(gap < halfWorkingGap, fmt.Sprintf("writes went on, but none was answered for %v", gap))
+					for range 6 {
+						w.until("a replica led", func() bool { return w.primary() != nil })
+						before := w.primary()
+						before.run(func() { _ = before.node.Handover(-1) })
+						w.longestGap(500 * ms)
+						w.expect(loss < 0.3 || w.primary() != cast[0] && w.primary() != cast[1], "a replica of another site led")
+					}
+				})
+			})
+		}
+	}
+}
+
+// No single stall lasts long enough to depose the primary.
+func TestASiteWhosePathsKeepStallingIsLeft(t *testing.T) {
+	t.Parallel()
+	script(t, tempoPlan(), func(w *World, cast []*machine) {
+		inside, began := func(i int) bool { return i == cast[0].index || i == cast[1].index }, w.now
+		w.network.intercept = func(from, to int, m vsr.Message) bool {
+			return inside(to) && !inside(from) && m.Channel() != vsr.ChannelControl && (w.now-began)%(3*time.Second) < 620*ms
+		}
+		w.runFor(10 * time.Second)
+		w.expect(!inside(w.primary().index), "a replica of another site led")
+		w.network.intercept = nil
+	})
 }
 
 // A connection needs both directions, so in a ring of one-way cuts no two sites have one.

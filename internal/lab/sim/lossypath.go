@@ -17,7 +17,7 @@ const (
 	linkSilence = 2 * time.Second
 )
 
-// A pathFault loses packets between an edge and the replicas. It lasts until it is lifted, even after healing.
+// A pathFault loses packets between an edge and the replicas, or as part of a siteFault. It lasts until it is lifted, even after healing.
 type pathFault struct {
 	loss    float64  // the share of packets that is lost
 	large   bool     // every packet of the full size is

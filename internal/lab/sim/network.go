@@ -15,14 +15,32 @@ type network struct {
 	narrow  [vsr.MaxReplicas]int
 	out, in [vsr.MaxReplicas]time.Duration // when all that is queued will have passed
 	far     [vsr.MaxReplicas]time.Duration // that each message to or from a replica is under way
+	site    *siteFault                     // or nil
 	// intercept, if set, sees each message between replicas, and may keep it back.
 	intercept func(from, to int, m vsr.Message) (keep bool)
 	// withholdCopy, if set, may keep back an edge's copy of a batch from a backup.
 	withholdCopy func(from *edgeHost, to int) bool
 }
 
-// queue returns how long a message waits for narrow links, and whether they have room for it.
-func (n *network) queue(now time.Duration, from, to int, m vsr.Message) (wait time.Duration, room bool) {
+// queue returns how long a message waits for lost packets and narrow links, and whether it arrives.
+func (n *network) queue(now time.Duration, from, to int, m vsr.Message) (wait time.Duration, arrives bool) {
+	stall, arrives := n.site.stall(from, to, m)
+	if !arrives {
+		return linkSilence, false
+	}
+	wait, arrives = n.squeeze(now, from, to, m)
+	return stall + wait, arrives
+}
+
+func sizeOf(m vsr.Message) (size int) {
+	for _, part := range vsr.Encode(m, vsr.MessageVersion) {
+		size += len(part)
+	}
+	return size
+}
+
+// squeeze returns how long a message waits for narrow links, and whether they have room for it.
+func (n *network) squeeze(now time.Duration, from, to int, m vsr.Message) (wait time.Duration, room bool) {
 	if m.Channel() == vsr.ChannelControl || n.narrow[from] == 0 && n.narrow[to] == 0 {
 		return 0, true
 	}
@@ -30,10 +48,7 @@ func (n *network) queue(now time.Duration, from, to int, m vsr.Message) (wait ti
 	if wait > 2*time.Second {
 		return wait, false
 	}
-	size := 0
-	for _, part := range vsr.Encode(m, vsr.MessageVersion) {
-		size += len(part)
-	}
+	size := sizeOf(m)
 	pass := func(free *time.Duration, rate int) time.Duration {
 		if rate == 0 {
 			return 0
