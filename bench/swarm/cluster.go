@@ -11,8 +11,11 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
@@ -33,7 +36,12 @@ func startCluster(ctx context.Context, o *options) (*local.Cluster, error) {
 	}
 	c, err := local.Start(ctx, local.Options{
 		Binary: binary, Replicas: o.replicas, Edges: o.edges, DiskBudget: 12 * config.GiB,
-		Limits: func(l *config.Limits) { l.Receipts = max(l.Receipts, o.gateways+o.gateways/4) },
+		Limits: func(l *config.Limits) {
+			l.Receipts = max(l.Receipts, o.gateways+o.gateways/4)
+			if o.meters {
+				l.Topics = max(l.Topics, 2*o.gateways)
+			}
+		},
 	})
 	if err != nil || o.edgeCores == "" {
 		return c, err
@@ -78,9 +86,9 @@ func ticketKeys(ctx context.Context, c *local.Cluster) (*seal.Ring, error) {
 	return ring, err
 }
 
-// fromEdge gets a page from the edge's metrics address.
-func fromEdge(ctx context.Context, c *local.Cluster, path string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+c.Config.Edges[0].Metrics+path, nil)
+// page gets one from a node's metrics address.
+func page(ctx context.Context, address, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+path, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -92,14 +100,24 @@ func fromEdge(ctx context.Context, c *local.Cluster, path string) ([]byte, error
 	return data, errors.Join(err, response.Body.Close())
 }
 
-func saveProfile(ctx context.Context, c *local.Cluster, o *options) error {
-	data, err := fromEdge(ctx, c, fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", o.length.Seconds()))
-	return errors.Join(err, os.WriteFile(o.profile, data, 0o600))
+// saveProfiles begins to profile the first node of each role, if that is asked for.
+func saveProfiles(ctx context.Context, o *options, roles []role) (wait func() error) {
+	var group errgroup.Group
+	if o.profile == "" {
+		return group.Wait
+	}
+	for _, r := range roles {
+		group.Go(func() error {
+			data, err := page(ctx, r.metrics, fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", o.length.Seconds()))
+			return errors.Join(err, os.MkdirAll(o.profile, 0o700), os.WriteFile(filepath.Join(o.profile, r.name+".pprof"), data, 0o600))
+		})
+	}
+	return group.Wait
 }
 
 // printWaits says how often the edge had to wait for the replicas.
 func printWaits(ctx context.Context, c *local.Cluster) error {
-	metrics, err := fromEdge(ctx, c, "/metrics")
+	metrics, err := page(ctx, c.Config.Edges[0].Metrics, "/metrics")
 	total := func(name string) (n float64) {
 		_, rest, _ := strings.Cut(string(metrics), "\nharrowgate_edge_"+name+"_total ")
 		_, missing := fmt.Sscan(rest, &n)

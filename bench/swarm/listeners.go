@@ -23,7 +23,7 @@ import (
 
 // broadcast sends one fleet command after another to gateways that are woken by TCP, each as soon as all have
 // confirmed the last. Every gateway must get every payload in order, and the cluster must count each as delivered.
-func broadcast(ctx context.Context, o *options, c *local.Cluster, ring *seal.Ring) error {
+func broadcast(ctx context.Context, o *options, c *local.Cluster, roles []role, ring *seal.Ring) error {
 	control, err := newCommander(c)
 	if err != nil {
 		return err
@@ -52,10 +52,7 @@ func broadcast(ctx context.Context, o *options, c *local.Cluster, ring *seal.Rin
 	if err := await(time.Now()); err != nil {
 		return err
 	}
-	var profiling errgroup.Group
-	if o.profile != "" {
-		profiling.Go(func() error { return saveProfile(ctx, c, o) })
-	}
+	saved := saveProfiles(ctx, o, roles)
 	waits = nil
 	before, began := c.Usage()[o.replicas], time.Now()
 	for round := 0; time.Since(began) < o.length; round++ {
@@ -74,7 +71,7 @@ func broadcast(ctx context.Context, o *options, c *local.Cluster, ring *seal.Rin
 	slices.Sort(waits)
 	fmt.Printf("%.0f commands/s; p50 %v, p99 %v; edge %.1f µs a command, %d MiB\n", count/time.Since(began).Seconds(),
 		waits[len(waits)/2].Round(time.Millisecond), waits[len(waits)*99/100].Round(time.Millisecond), (after.CPU-before.CPU).Seconds()*1e6/count, after.PeakMemory>>20)
-	return profiling.Wait()
+	return saved()
 }
 
 func newCommander(c *local.Cluster) (*client.Commander, error) {

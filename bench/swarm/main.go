@@ -8,6 +8,11 @@
 //
 //	go build -o bin/harrowgate ./cmd/harrowgate
 //	taskset -c 4-31 go run ./bench/swarm -harrowgate "$PWD/bin/harrowgate" -edge-cores 0-3 -rate 300000
+//
+// With -meters it measures what a write costs all the servers, and with -idle what they cost without any:
+//
+//	GOMAXPROCS=8 go run ./bench/swarm -harrowgate "$PWD/bin/harrowgate" -meters -gateways 2000000 -edges 6 -workers 6 -rate 200000
+//	go run ./bench/swarm -harrowgate "$PWD/bin/harrowgate" -idle -edges 2
 package main
 
 import (
@@ -16,6 +21,7 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"math"
 	"os"
 	"os/signal"
 	"runtime/debug"
@@ -32,20 +38,23 @@ type options struct {
 	replicas, gateways, rate, workers  int
 	listeners, edges                   int
 	warmup, length                     time.Duration
+	meters, idle                       bool
 }
 
 func main() {
 	var o options
 	flag.StringVar(&o.binary, "harrowgate", "harrowgate", "the executable")
 	flag.StringVar(&o.edgeCores, "edge-cores", "", "run the edge on these cores, such as 0-3; it needs taskset")
-	flag.StringVar(&o.profile, "profile", "", "save the edge's CPU profile in this file")
+	flag.StringVar(&o.profile, "profile", "", "save CPU profiles in this folder: of the primary, a backup and the first edge")
 	flag.StringVar(&o.backup, "backup", "", "run a following backup meanwhile, and leave it in this new folder")
 	flag.IntVar(&o.replicas, "replicas", 5, "3 or 5")
-	flag.IntVar(&o.edges, "edges", 1, "the workers are divided among so many; -edge-cores, -profile and -listeners concern the first")
+	flag.IntVar(&o.edges, "edges", 1, "the workers are divided among so many; -edge-cores and -listeners concern the first")
 	flag.IntVar(&o.gateways, "gateways", 10_000_000, "the size of the fleet")
 	flag.IntVar(&o.rate, "rate", 100_000, "writes that fall due in a second")
 	flag.IntVar(&o.workers, "workers", 8, "goroutines that play the gateways; each manages about 80,000 writes a second")
 	flag.IntVar(&o.listeners, "listeners", 0, "in place of writes, send fleet commands to so many gateways that are woken by TCP")
+	flag.BoolVar(&o.meters, "meters", false, "write as meters do: each to its own topic, with a tag and a voucher, after all have written once")
+	flag.BoolVar(&o.idle, "idle", false, "write nothing, and measure the idle cluster")
 	flag.DurationVar(&o.warmup, "warmup", 3*time.Second, "load that is checked but not measured")
 	flag.DurationVar(&o.length, "length", 10*time.Second, "load that is measured")
 	flag.Parse()
@@ -66,16 +75,30 @@ func run(ctx context.Context, o *options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, c.Close()) }()
+	roles, err := rolesOf(ctx, c)
+	if err != nil {
+		return err
+	}
+	if o.idle {
+		costs, err := measure(ctx, o, roles, time.Now())
+		printLoads(o, roles, costs)
+		return errors.Join(err, ctx.Err())
+	}
 	ring, err := ticketKeys(ctx, c)
 	if err != nil {
 		return err
 	}
 	if o.listeners > 0 {
-		return broadcast(ctx, o, c, ring)
+		return broadcast(ctx, o, c, roles, ring)
 	}
 	workers := make([]*worker, o.workers)
 	for i := range workers {
 		if workers[i], err = newWorker(ctx, o, i, ring, c.Gateways()[i%len(c.Edges)]); err != nil {
+			return err
+		}
+	}
+	if o.meters {
+		if err := local.Each(workers, func(w *worker) error { return w.introduce(ctx) }); err != nil {
 			return err
 		}
 	}
@@ -87,19 +110,8 @@ func run(ctx context.Context, o *options) (err error) {
 	if o.backup != "" {
 		group.Go(func() error { return followWithBackup(running, c, o, began) })
 	}
-	usageAt := func(at time.Duration) []local.Usage {
-		select {
-		case <-running.Done():
-		case <-time.After(at - time.Since(began)):
-		}
-		return c.Usage()
-	}
-	before := usageAt(o.warmup)
-	if o.profile != "" {
-		group.Go(func() error { return saveProfile(running, c, o) })
-	}
-	after := usageAt(o.warmup + o.length)
-	if err := group.Wait(); err != nil {
+	costs, err := measure(running, o, roles, began)
+	if err := errors.Join(group.Wait(), err); err != nil {
 		return err
 	}
 	var all tally
@@ -109,28 +121,33 @@ func run(ctx context.Context, o *options) (err error) {
 	if err := errors.Join(printWaits(ctx, c), audit(ctx, c, all.acknowledged)); err != nil {
 		return err
 	}
-	return report(o, &all, before, after)
+	return report(o, &all, roles, costs)
 }
 
-func report(o *options, t *tally, before, after []local.Usage) error {
-	if t.measured == 0 || len(t.waits) == 0 {
+func report(o *options, t *tally, roles []role, costs []cost) error {
+	waits := slices.Concat(t.waits...)
+	if len(waits) == 0 {
 		return errors.New("no write was measured")
 	}
-	slices.Sort(t.waits)
-	wait := func(percent int) float64 { return t.waits[(len(t.waits)-1)*percent/100].Seconds() * 1000 }
-	cost := func(node int) float64 {
-		return (after[node].CPU - before[node].CPU).Seconds() * 1e6 / float64(t.measured)
-	}
-	edge, edges, replicas := o.replicas, 0.0, 0.0
-	for node := range after {
-		if node < edge {
-			replicas += cost(node)
-		} else {
-			edges += cost(node)
-		}
-	}
 	fmt.Printf("audit: %d writes were each stored once, as answered; %d were repeated\n", t.acknowledged.count, t.repeats)
+	printLoads(o, roles, costs)
+	fmt.Print("p99 of each second, ms:")
+	for _, second := range t.waits {
+		fmt.Printf(" %.0f", percentile(second, 99))
+	}
+	each := func(role int) float64 { return costs[role].processor.Seconds() * 1e6 / float64(len(waits)) }
+	primary, backups, edges := each(0), each(1), each(2)
+	fmt.Printf("\nservers: %.1f µs a write: primary %.1f, backups %.1f, edges %.1f\n", primary+backups+edges, primary, backups, edges)
 	fmt.Printf("%.0f writes/s; p50 %.1f ms, p99 %.1f ms; edge %.2f µs a write, %d MiB; replicas %.1f µs\n",
-		float64(t.measured)/o.length.Seconds(), wait(50), wait(99), edges, after[edge].PeakMemory>>20, replicas)
+		float64(len(waits))/o.length.Seconds(), percentile(waits, 50), percentile(waits, 99), edges, roles[2].nodes[0].Usage().PeakMemory>>20, primary+backups)
 	return nil
+}
+
+// percentile sorts the waits, and returns milliseconds. Of no waits it is NaN.
+func percentile(waits []time.Duration, percent int) float64 {
+	if len(waits) == 0 {
+		return math.NaN()
+	}
+	slices.Sort(waits)
+	return waits[(len(waits)-1)*percent/100].Seconds() * 1000
 }

@@ -25,6 +25,10 @@ const (
 	// A payload has from leastPayload to mostPayload random bytes.
 	leastPayload, mostPayload = 112, 400
 	topics                    = 1024
+	// A meter's reading has from leastReading to mostReading.
+	leastReading, mostReading = 160, 220
+	// Meters write in steps of this prime. In their first order they would go through the replicas' tables from end to end.
+	scatter = 15_485_863
 
 	socketsPerWorker = 4
 	socketBuffer     = 4 << 20
@@ -40,14 +44,21 @@ var le = binary.LittleEndian
 
 // A tally is what workers have seen.
 type tally struct {
-	acknowledged      digest
-	measured, repeats int             // measured were answered in the measured time
-	waits             []time.Duration // of those, from when each fell due
+	acknowledged digest
+	repeats      int
+	// waits are those of the writes that were answered in each second of the measured time, from when each fell due.
+	waits [][]time.Duration
 }
 
 func (t *tally) join(other *tally) {
 	t.acknowledged = digest{t.acknowledged.count + other.acknowledged.count, t.acknowledged.sum + other.acknowledged.sum}
-	t.measured, t.repeats, t.waits = t.measured+other.measured, t.repeats+other.repeats, append(t.waits, other.waits...)
+	t.repeats += other.repeats
+	if t.waits == nil {
+		t.waits = make([][]time.Duration, len(other.waits))
+	}
+	for second, waits := range other.waits {
+		t.waits[second] = append(t.waits[second], waits...)
+	}
 }
 
 // A worker plays its share of the fleet. It keeps four bytes for a gateway that sleeps.
@@ -122,19 +133,50 @@ func (w *worker) setClock(began time.Time) {
 	w.clock = seal.Clock{Now: now.Sub(began), Unix: uint32(now.Unix())}
 }
 
-func (w *worker) run(ctx context.Context, began time.Time) (err error) {
+// introduce has every gateway write once, as fast as that goes.
+func (w *worker) introduce(ctx context.Context) error {
+	next := 0
+	return w.play(ctx, time.Now(), stepTimeout, func() (*flight, bool) {
+		if next == len(w.visits) || len(w.flights) >= maxFlights/2 {
+			return nil, next < len(w.visits)
+		}
+		next++
+		return w.newWrite(next-1, 0), true
+	})
+}
+
+// run writes at the worker's share of the rate.
+func (w *worker) run(ctx context.Context, began time.Time) error {
 	gap, end := time.Second*time.Duration(w.workers)/time.Duration(w.rate), w.warmup+w.length
-	var due, swept time.Duration
-	for w.setClock(began); err == nil && (w.clock.Now < end || len(w.flights) > 0); w.setClock(began) {
+	w.waits = make([][]time.Duration, (w.length+time.Second-1)/time.Second)
+	var due time.Duration
+	return w.play(ctx, began, end+drainTime, func() (*flight, bool) {
+		if now := w.clock.Now; now >= end || due > now || len(w.flights) >= min(maxFlights, len(w.visits)/2) {
+			return nil, now < end
+		}
+		due += gap
+		return w.newWrite(w.next(), due-gap), true
+	})
+}
+
+// play sends the writes that draw has ready, until it will have no more and all are answered.
+func (w *worker) play(ctx context.Context, began time.Time, limit time.Duration, draw func() (ready *flight, more bool)) (err error) {
+	var swept time.Duration
+	for more := true; err == nil && (more || len(w.flights) > 0); {
+		w.setClock(began)
 		now, sent := w.clock.Now, 0
-		for ; err == nil && due <= now && now < end && sent < turnWrites && len(w.flights) < min(maxFlights, len(w.visits)/2); sent++ {
-			err, due = w.send(w.newWrite(due)), due+gap
+		for ; err == nil && sent < turnWrites; sent++ {
+			var f *flight
+			if f, more = draw(); f == nil {
+				break
+			}
+			err = w.send(f)
 		}
 		w.setClock(began)
 		if err = errors.Join(err, w.receive(), ctx.Err()); now-swept > repeatAfter/4 {
 			err, swept = errors.Join(err, w.repeat()), now
 		}
-		if now > end+drainTime {
+		if now > limit {
 			return fmt.Errorf("%d writes were never answered", len(w.flights))
 		}
 		if sent < turnWrites {
@@ -155,7 +197,11 @@ func (w *worker) next() int {
 			gateway = w.busy % busy
 		} else {
 			w.seldom++
-			gateway = busy + w.seldom%(len(w.visits)-busy)
+			stride := 1
+			if w.meters {
+				stride = scatter
+			}
+			gateway = busy + w.seldom*stride%(len(w.visits)-busy)
 		}
 		if w.visits[gateway]%2 == 0 {
 			return gateway
@@ -184,26 +230,32 @@ func (w *worker) nonce(gateway int, visit uint32) (nonce wire.Nonce) {
 		own := rand.NewPCG(uint64(gateway*w.workers+w.index), uint64(visit)<<8)
 		le.PutUint64(nonce[:], own.Uint64())
 		le.PutUint64(nonce[8:], own.Uint64())
+		if w.meters {
+			nonce = wire.VoucherNonce([4]byte{1, 2, 3, 4}, wire.MaxVoucherDays, own.Uint64())
+		}
 	}
 	return nonce
 }
 
-func (w *worker) newWrite(due time.Duration) *flight {
-	gateway, draw := w.next(), w.source.Uint64()
-	var topic [16]byte
+func (w *worker) newWrite(gateway int, due time.Duration) *flight {
+	draw, finished := w.source.Uint64(), w.visits[gateway]/2
+	var topic [48]byte
 	write := wire.Write{
 		Topic:   strconv.AppendUint(append(topic[:0], "meters/"...), draw>>32%topics, 10),
 		Payload: w.datagram[:leastPayload+draw%(mostPayload-leastPayload+1)],
 	}
+	if w.meters {
+		write.Topic = append(strconv.AppendInt(append(topic[:0], "meters/meter-"...), int64(gateway*w.workers+w.index), 10), "/energy"...)
+		write.Payload, write.Tag = w.datagram[:leastReading+draw%(mostReading-leastReading+1)], uint64(finished+1)
+	}
 	w.random(write.Payload)
 	write.Checksum = write.Sum()
-	finished := w.visits[gateway] / 2
 	w.visits[gateway]++
 	m := wire.Submit{
 		Nonce: w.nonce(gateway, finished+1), Finished: w.nonce(gateway, finished), Since: w.since,
 		Window: wire.MaxWindow, Tenure: wire.Yield, First: 1, Writes: []wire.Write{write},
 	}
-	return &flight{gateway: gateway, sender: w.wake(gateway), frame: m.Append(make([]byte, 0, 128+len(write.Payload))), checksum: write.Checksum, due: due}
+	return &flight{gateway: gateway, sender: w.wake(gateway), frame: m.Append(make([]byte, 0, 128+len(write.Payload))), checksum: wire.Checksum(write.Topic, write.Payload), due: due}
 }
 
 func (w *worker) send(f *flight) error {
@@ -293,8 +345,8 @@ func (w *worker) answered(echo uint64, f *flight, a *wire.Answer) error {
 	w.visits[f.gateway]++
 	w.since = max(w.since, a.Commit, a.Replies[0].Commit)
 	w.acknowledged.add(uint64(a.Replies[0].Commit), f.checksum)
-	if now := w.clock.Now; w.warmup <= now && now < w.warmup+w.length {
-		w.measured, w.waits = w.measured+1, append(w.waits, now-f.due)
+	if into := w.clock.Now - w.warmup; w.waits != nil && 0 <= into && into < w.length {
+		w.waits[into/time.Second] = append(w.waits[into/time.Second], w.clock.Now-f.due)
 	}
 	return nil
 }
