@@ -31,6 +31,8 @@ type mqttLink struct {
 	readers map[uint32]*reads.Client
 	wake    time.Duration
 	done    bool
+
+	unreleased mqttUnreleased
 }
 
 // An mqttDoor has the connections of one run of an edge.
@@ -218,7 +220,7 @@ func (l *mqttLink) perform(now time.Duration, effects *mqttconn.Effects) {
 		}
 	}
 	if packets := effects.Write; len(packets) > 0 {
-		l.client.checkHandedOver(packets)
+		l.client.checkHandedOver(packets, &l.unreleased)
 		l.toClient(func() { l.client.receive(packets) })
 	}
 	if effects.HangUp {

@@ -82,14 +82,37 @@ func (c *mqttClient) checkRelease(p *mqttclient.Packet) {
 	}
 }
 
-// unreleased returns the oldest record whose PUBREL the client is owed, or 0. One with an expiry is owed none once it may have expired, or has gone.
+// An mqttUnreleased is the last PUBLISH at QoS 2 that a connection has carried, until its PUBREL follows.
+type mqttUnreleased struct {
+	id     uint16
+	record *write
+}
+
+// checkOneAtATime requires that a gateway which restarts would lose at most one record. The PUBREL of one that has an expiry may be withheld.
+func (c *mqttClient) checkOneAtATime(p *mqttclient.Packet, last *mqttUnreleased) {
+	switch {
+	case p.Type == mqtt.PubRel && p.ID == last.id:
+		*last = mqttUnreleased{}
+	case p.Type != mqtt.Publish:
+	case last.record != nil && last.id != p.ID && !c.mayBeWithheld(last.record):
+		c.w.failf("%s is sent record %d before the PUBREL of record %d", c.identity.Name, c.recordOf(p).commit, last.record.commit)
+	default:
+		*last = mqttUnreleased{p.ID, c.recordOf(p)}
+	}
+}
+
+// mayBeWithheld reports whether a record has an expiry, and may have expired or has gone.
+func (c *mqttClient) mayBeWithheld(wr *write) bool {
+	return c.w.oracle.mayHaveExpired(wr) || c.w.expiries.lives[wr] != nil && c.w.oracle.losses[wr].op != 0
+}
+
+// unreleased returns the oldest record whose PUBREL the client is owed, or 0.
 func (c *mqttClient) unreleased() (oldest wire.Commit) {
 	if c.once == nil {
 		return 0
 	}
 	for _, wr := range c.once.held {
-		ended := c.w.oracle.mayHaveExpired(wr) || c.w.expiries.lives[wr] != nil && c.w.oracle.losses[wr].op != 0
-		if !ended && (oldest == 0 || wr.commit < oldest) {
+		if !c.mayBeWithheld(wr) && (oldest == 0 || wr.commit < oldest) {
 			oldest = wr.commit
 		}
 	}

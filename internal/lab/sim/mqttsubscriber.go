@@ -114,11 +114,12 @@ func (c *mqttClient) recordOf(p *mqttclient.Packet) *write {
 }
 
 // checkHandedOver requires that packets which an edge is writing have no expired record, and say which records will expire.
-func (c *mqttClient) checkHandedOver(packets []byte) {
+func (c *mqttClient) checkHandedOver(packets []byte, last *mqttUnreleased) {
 	w := c.w
 	for p, rest, whole := c.Next(packets); whole; p, rest, whole = c.Next(rest) {
 		if c.once != nil {
 			c.checkRelease(&p)
+			c.checkOneAtATime(&p, last)
 		}
 		if p.Type != mqtt.Publish || c.identity.Role == edge.Consumer && !p.Retain { // a consumer is sent expired records from the log
 			continue

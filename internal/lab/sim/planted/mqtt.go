@@ -61,6 +61,7 @@ var mqttBugs = []bug{
 	{"mqtt retained: the first is never replaced", "internal/replica/retained/retained.go", "if len(w.Payload) > 0 {", "if t.find(w.Topic) != nil {\n\t} else if len(w.Payload) > 0 {"},
 	{"mqtt QoS 2: a session forgets its deliveries", "internal/edge/mqttconn/subscriber.go", "\tsub.inheritOutbox(&found.MQTTOutbox)\n", ""},
 	{"mqtt QoS 2: a position passes a record at its PUBREC", mqttExactly, "o.stage, o.Received, o.revision = received, true, sub.revise()", "o.stage = received\no.Received = !sub.conn.persistent\nif sub.conn.persistent {\nsub.acknowledged(p)\n}"},
+	{"mqtt QoS 2: a gateway is sent several at once", "internal/edge/mqttconn/window.go", "return !slices.ContainsFunc(sub.outgoing, (*outgoing).isUnderWay)", "return slices.Contains(sub.outgoing, nil) || true"},
 	{"mqtt QoS 2: an expired record gets its PUBREL", mqttExactly, "case sub.now >= o.endsAt:", "case false:"},
 	{"mqtt QoS 2: a wider filter repeats records", mqttOverlap, "if r.Commit <= other.from && sub.list.defersTo(s, other)", "if false && sub.list.defersTo(s, other)"},
 	{"mqtt shared: a share goes to no member", "internal/replica/mqttsessions/shared.go", "for share := rank;", "for share := rank + members;"},
