@@ -19,7 +19,7 @@ func BenchmarkBackup(b *testing.B) {
 	if dir == "" {
 		dir = b.TempDir()
 	}
-	g := startGroup(b)
+	g := startGroup(b, threeReplicas)
 	g.install()
 	g.run(stage{name: "usual", share: 0.4, do: usualTraffic, done: new(atomic.Bool)})
 	g.report(float64(g.primary().Log.Bytes>>20), "disk-MiB")

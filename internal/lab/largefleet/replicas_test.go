@@ -23,7 +23,7 @@ const (
 	unanswered = 8 // batches on each
 )
 
-// A group is three real replicas, with links that stand for edges.
+// A group is real replicas, with links that stand for edges.
 type group struct {
 	*local.Cluster
 	b        *testing.B
@@ -47,12 +47,24 @@ func (g *group) report(value float64, unit string) {
 	g.b.Logf("%.1f %s, after %.0f s", value, unit, g.b.Elapsed().Seconds())
 }
 
-func (g *group) await(replica int, is func(admin.Status) bool) {
+func (g *group) await(replica int, is func(admin.Status) bool) admin.Status {
 	for ; ; time.Sleep(5 * time.Millisecond) {
 		if status, err := g.operator.ReplicaStatus(g.b.Context(), replica); err == nil && is(status) {
-			return
+			return status
 		}
 	}
+}
+
+func hasCommit(commit uint64) func(admin.Status) bool {
+	return func(s admin.Status) bool { return s.Commit >= commit }
+}
+
+// written returns how many writes the meters have made.
+func (g *group) written() (writes uint64) {
+	for _, m := range g.parts {
+		writes += uint64(m.writes)
+	}
+	return writes
 }
 
 // A stage is one action for a share of the meters.
@@ -201,14 +213,17 @@ func (g *group) timeToWrite(fault func()) time.Duration {
 	start := time.Now()
 	fault()
 	g.run(aFewWrites())
-	took, writes := time.Since(start), 0
-	for _, m := range g.parts {
-		writes += m.writes
-	}
-	if s := g.primary(); s.Counters.Writes != uint64(writes) || s.Topics < *gateways || s.Consumers < links*g.parts[links-1].share(*listening) {
+	took, writes := time.Since(start), g.written()
+	if s := g.primary(); s.Counters.Writes != writes || s.Topics < *gateways || s.Consumers < links*g.parts[links-1].share(*listening) {
 		g.b.Fatalf("after %d writes: %+v", writes, s)
 	}
 	return took
+}
+
+// restart kills every replica, and returns the time from their start until a write has been applied.
+func (g *group) restart() time.Duration {
+	must(0, g.EachReplica((*local.Replica).Kill))
+	return g.timeToWrite(func() { must(0, g.EachReplica((*local.Replica).Start)) })
 }
 
 // failover freezes the primary, and returns the time until the next one has applied a write.
@@ -220,12 +235,16 @@ func (g *group) failover() (failover, state time.Duration) {
 	must(0, old.EmptyDisk())
 	start, commit := time.Now(), g.primary().Commit
 	must(0, old.Start())
-	g.await(old.Index, func(s admin.Status) bool { return s.Commit >= commit })
+	g.await(old.Index, hasCommit(commit))
 	return failover, time.Since(start)
 }
 
-func startGroup(b *testing.B) *group {
-	g := &group{b: b, Cluster: localtest.Start(b, local.Options{Replicas: 3, Edges: 1, DiskBudget: 400 * config.GiB, Env: []string{"GOMAXPROCS=8"}})}
+// threeReplicas have room for all the log of a fleet.
+var threeReplicas = local.Options{Replicas: 3, DiskBudget: 400 * config.GiB}
+
+func startGroup(b *testing.B, options local.Options) *group {
+	options.Edges, options.Env = 1, []string{"GOMAXPROCS=8"}
+	g := &group{b: b, Cluster: localtest.Start(b, options)}
 	g.operator = must(admin.Open(g.Config))
 	b.Cleanup(g.operator.Close)
 	for i := range g.parts {
@@ -246,7 +265,7 @@ func (g *group) install() time.Duration {
 // BenchmarkReplicas installs the fleet in a cluster with the default limits, as fast as that goes. It then times a restart of every replica,
 // the replacement of a frozen primary, and how soon an empty replica has the state. No consumer reads the log, so all of it stays.
 func BenchmarkReplicas(b *testing.B) {
-	g := startGroup(b)
+	g := startGroup(b, threeReplicas)
 	old, start := g.Replicas[g.primary().Index], time.Now()
 	must(0, old.Pause())
 	g.run(aFewWrites())
@@ -263,8 +282,7 @@ func BenchmarkReplicas(b *testing.B) {
 	g.report(float64(peak>>20), "peak-MiB")
 
 	before := g.primary()
-	must(0, g.EachReplica((*local.Replica).Kill))
-	g.report(g.timeToWrite(func() { must(0, g.EachReplica((*local.Replica).Start)) }).Seconds(), "restart-s")
+	g.report(g.restart().Seconds(), "restart-s")
 	g.report(float64(before.Op-before.Checkpoint), "replayed-entries")
 	must(0, g.WaitReady(b.Context()))
 

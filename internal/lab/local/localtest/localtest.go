@@ -83,7 +83,9 @@ func Context(t testing.TB) context.Context {
 // fails the test, unless options.OnCrash is set. A failed test keeps the logs.
 func Start(t testing.TB, options local.Options) *local.Cluster {
 	t.Helper()
-	options.Binary = Binary(t)
+	if options.Binary == "" {
+		options.Binary = Binary(t)
+	}
 	if options.OnCrash == nil {
 		options.OnCrash = func(crash local.Crash) { t.Error(crash) }
 	}
