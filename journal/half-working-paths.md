@@ -55,6 +55,11 @@ Five replicas and three edges in network namespaces, 600 writes/s from 300 gatew
 Two runs of the second design were slower, with a p99 of 2.9 and 3.3 s at 40% outward. How soon a test meets a stall of a second is a matter of chance.
 With 30% loss between every edge and the primary, it gave way, and the p99 was 5.2 s and then 0.18 s. With 20% on every path of every edge it was 17 s, as before this change: no edge is better then.
 
+In two overloads of 25 s no edge dismissed anybody, though writes waited as long: one with disks of 0.5 MB/s, and one with 8 Mbit/s into each replica.
+
+Loss between an edge and its gateways needed no change, since clients judge that by their own answers. With 30 to 60% either way, or large packets lost, the p99 of writes stayed under 1 s in 38 of 42 periods.
+**In the others it reached 5.7 s, and one write waited 11 s,** against at most 4.1 s with a clean cut. A client allows a window of over 8 KiB up to 6.5 s of silence, which is the likely cause. The edge cannot tell such loss from a cellular link's.
+
 ## Tests
 
 `internal/lab/sim/lossypath_test.go` compares each fault with a clean cut, and slows the disks to show that nobody is sent away. One seed in ten has an edge whose paths half work until every gateway has been served.

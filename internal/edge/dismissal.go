@@ -21,6 +21,12 @@ const (
 
 var errDismissed = &wire.Error{Code: wire.CodeBusy, Text: "this edge does not reach the cluster's primary well; try another edge"}
 
+// A Custodian is a Closer whose connection may have messages that its client will not send again.
+type Custodian interface {
+	// HasOnlyCopies reports whether closing the connection now would lose any. It must neither block nor call the Core.
+	HasOnlyCopies() bool
+}
+
 // trouble is a time in which the edge is cut off, or slower than another.
 type trouble struct {
 	since   time.Duration // 0 while there is none
@@ -82,8 +88,8 @@ func (c *Core) noteRequest(now time.Duration, conn *Conn) {
 
 // delays reports whether a connection's client would wait for less if the connection were closed.
 func (t *trouble) delays(conn *Conn) bool {
-	switch {
-	case conn.closer == nil:
+	switch custodian, _ := conn.closer.(Custodian); {
+	case conn.closer == nil || custodian != nil && custodian.HasOnlyCopies():
 		return false
 	case conn.calls > 0 && (conn.terms == StreamTerms || conn.terms.Guest):
 		return true

@@ -99,3 +99,19 @@ func TestACommanderDoesNotWaitAtAnEdgeThatIsCutOff(t *testing.T) {
 		t.Errorf("after 2 s it has been told %v", commander.reason)
 	}
 }
+
+type custodian struct{ client }
+
+func (*custodian) HasOnlyCopies() bool { return true }
+
+func TestAConnectionThatHasTheOnlyCopyOfAMessageIsNotDismissed(t *testing.T) {
+	w := newWorld(t, 100, Config{})
+	c := &custodian{client{w: w}}
+	c.asker = c
+	c.conn, _ = w.core.Open(w.now, Identity{Name: "device", Role: Gateway}, MQTTTerms, c)
+	c.redraw()
+	c.submit()
+	if w.lag(5 * time.Second); c.conn.closed || !w.core.Uplink.Outdone(w.now) {
+		t.Errorf("closed: %t; the edge is outdone: %t", c.conn.closed, w.core.Uplink.Outdone(w.now))
+	}
+}

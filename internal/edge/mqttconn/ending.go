@@ -62,6 +62,9 @@ func (c *Conn) Storing() bool {
 	return !c.done && (storing || c.subscriber.storingPositions())
 }
 
+// HasUnconfirmed reports whether it has messages at QoS 0 that are not known to be stored.
+func (c *Conn) HasUnconfirmed() bool { return c.publisher.unconfirmed() > 0 }
+
 func (c *Conn) abort(why *mqtt.Error) {
 	c.end(why)
 	c.aborted, c.drainedBy = why, c.now

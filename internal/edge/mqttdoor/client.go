@@ -423,6 +423,15 @@ func (c *client) Answer(m wire.Message) {
 // Close implements edge.Closer.
 func (c *client) Close(reason *wire.Error) { c.abort(c.reasonOf(reason, mqtt.Busy)) }
 
+var _ edge.Custodian = (*client)(nil)
+
+// HasOnlyCopies implements edge.Custodian.
+func (c *client) HasOnlyCopies() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.logic != nil && c.logic.HasUnconfirmed()
+}
+
 // core returns the one that serves the client, or that has yet to hand it over.
 func (c *client) core() *edge.Core { return c.seat.Hub().Core }
 

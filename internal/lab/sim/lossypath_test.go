@@ -60,6 +60,19 @@ func TestAHalfWorkingPathCostsGatewaysAtMostTwoSecondsMoreThanItsLoss(t *testing
 	}
 }
 
+func TestGatewaysFindTheOneSoundEdge(t *testing.T) {
+	t.Parallel()
+	for datagrams := range 2 {
+		script(t, threeEdgePlan(datagrams), func(w *World, _ []*machine) {
+			w.longestWait(2 * time.Second)
+			w.edges[0].pathFault, w.edges[1].pathFault = &pathFault{loss: 0.4, out: true}, &pathFault{large: true, out: true}
+			first, later := w.longestWait(8*time.Second), w.longestWait(10*time.Second)
+			w.expect(first < 4*time.Second && later < time.Second, fmt.Sprintf("writes were soon prompt, and did not wait %v and then %v", first, later))
+			w.edges[0].pathFault, w.edges[1].pathFault = nil, nil
+		})
+	}
+}
+
 func TestAnIdleEdgeFindsThatItsPathLosesLargePacketsAndThatItHasHealed(t *testing.T) {
 	t.Parallel()
 	for _, f := range []pathFault{{large: true, out: true}, {large: true, in: true}} {
