@@ -33,7 +33,8 @@ The remedies are all at the edge, so they serve clients that are already in the 
 | Silence to pings, `CutOff` in place of `Held`, and a greeting that is 1.5 s late | The p99 was 1.4 s with 40% loss outward. But one gateway waited 7.4 s, and with loss inward the p99 was 10 s. A client allows an upload of over 8 KiB 6.5 s of silence, and the late greeting probably caught gateways that had dialled for a backlog. |
 | Close every connection whose request has waited 0.5 s, and refuse a gateway's first dial | A p99 of 1.2 s with loss inward. A simulated gateway whose datagrams were blocked still waited 8.9 s. |
 | Greet, and then close | The same 8.9 s. I had blamed the long pause after a refusal. The gateway in fact came straight back, since blocked datagrams had given the good edge more strikes, and the edge took it for one without a choice. |
-| **Close up to five returns at once** | Under 6 s in that story. |
+| **Close up to five returns at once** | Under 6 s in that story. With two bad edges of three, a gateway still waited 5 s. |
+| Count a write that the edge has dropped as waiting too | Under 1 s there, once the first gateways have moved. |
 
 An edge that refused all work would break P10 for a gateway that knows no other edge. So a slower edge still passes requests on, and a client that keeps coming back is left alone for longer each time.
 
@@ -57,7 +58,7 @@ With 30% loss between every edge and the primary, it gave way, and the p99 was 5
 
 In two overloads of 25 s no edge dismissed anybody, though writes waited as long: one with disks of 0.5 MB/s, and one with 8 Mbit/s into each replica.
 
-Loss between an edge and its gateways needed no change, since clients judge that by their own answers. With 30 to 60% either way, or large packets lost, the p99 of writes stayed under 1 s in 38 of 42 periods.
+Loss between an edge and its gateways needed no change, since clients judge that by their own answers. With 30 to 60% either way, or large packets lost, the p99 of writes stayed under 1 s in 39 of 42 periods.
 **In the others it reached 5.7 s, and one write waited 11 s,** against at most 4.1 s with a clean cut. A client allows a window of over 8 KiB up to 6.5 s of silence, which is the likely cause. The edge cannot tell such loss from a cellular link's.
 
 ## Tests

@@ -40,6 +40,7 @@ type Conn struct {
 	merges      merging
 	listens     bool // it has read, and so may be silent for as long as it waits
 	positioned  bool // it has been answered about a named position
+	dropped     bool // its last write was, because the edge was cut off, so its client still waits
 	closed      bool
 	splits      uint8 // how many of its core's children it is known not to belong to
 	visits      bool  // see visit.go

@@ -203,6 +203,7 @@ func (c *Core) command(now time.Duration, conn *Conn, r *Request, asker Asker) (
 	case c.commands.adopt(conn, r, asker), cred.straggles(conn, r):
 		c.stats.RetriesDropped++
 	case conn.terms == StreamTerms && r.canBeWithdrawn(conn) && !c.Uplink.InTouch(now):
+		conn.dropped = true
 		r.TellDropped(&conn.identity, asker)
 	case c.Uplink.Full() && conn.refused.covers(now, &r.summary):
 		c.stats.Overloaded++
@@ -221,6 +222,7 @@ func (c *Core) command(now time.Duration, conn *Conn, r *Request, asker Asker) (
 // accept makes a command of a new request, if there is room and its credential can pay.
 func (c *Core) accept(now time.Duration, conn *Conn, r *Request, asker Asker) Outcome {
 	cred := conn.credential
+	conn.dropped = false
 	c.commands.trim(conn, r)
 	r.class = c.commands.queue.cohorts.classify(now, r)
 	if wait := c.commands.shed(now, conn, r); wait > 0 {

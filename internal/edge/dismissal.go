@@ -95,7 +95,7 @@ func (t *trouble) delays(conn *Conn) bool {
 		return true
 	case conn.identity.Role == Admin:
 		return false
-	case (conn.terms == StreamTerms || conn.terms == MQTTTerms) && conn.credential.pending > 0:
+	case conn.dropped, (conn.terms == StreamTerms || conn.terms == MQTTTerms) && conn.credential.pending > 0:
 		return t.outdone
 	}
 	return t.outdone && (conn.listens || conn.terms.Guest)

@@ -429,7 +429,7 @@ var _ edge.Custodian = (*client)(nil)
 func (c *client) HasOnlyCopies() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.logic != nil && c.logic.HasUnconfirmed()
+	return c.logic.HasUnconfirmed()
 }
 
 // core returns the one that serves the client, or that has yet to hand it over.

@@ -85,7 +85,7 @@ func TestGatewaysWhoseDatagramsAreBlockedSoonLeaveAnEdgeWhoseBatchesDoNotArrive(
 	p.Edges, p.ClockRate = 2, 1
 	script(t, p, func(w *World, cast []*machine) {
 		w.longestGap(time.Second)
-		w.edges[0].blockedFrom, w.air.blocked = cast[0], true
+		w.edges[0].blockedFrom, w.air.blocked, w.air.calm = cast[0], true, true
 		wait := w.longestWait(12 * time.Second)
 		w.expect(wait < 6*time.Second, "every gateway was soon served, and not after "+wait.String())
 		w.edges[0].blockedFrom, w.air.blocked = nil, false

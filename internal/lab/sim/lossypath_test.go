@@ -35,6 +35,7 @@ func TestAHalfWorkingPathCostsGatewaysAtMostTwoSecondsMoreThanItsLoss(t *testing
 	t.Parallel()
 	waitWith := func(t *testing.T, datagrams int, f pathFault) (wait time.Duration) {
 		script(t, threeEdgePlan(datagrams), func(w *World, cast []*machine) {
+			w.air.calm = true
 			w.longestWait(2 * time.Second)
 			w.edges[0].pathFault = &f
 			wait = w.longestWait(12 * time.Second)
@@ -64,6 +65,7 @@ func TestGatewaysFindTheOneSoundEdge(t *testing.T) {
 	t.Parallel()
 	for datagrams := range 2 {
 		script(t, threeEdgePlan(datagrams), func(w *World, _ []*machine) {
+			w.air.calm = true
 			w.longestWait(2 * time.Second)
 			w.edges[0].pathFault, w.edges[1].pathFault = &pathFault{loss: 0.4, out: true}, &pathFault{large: true, out: true}
 			first, later := w.longestWait(8*time.Second), w.longestWait(10*time.Second)
@@ -108,6 +110,7 @@ func TestNoEdgeSendsClientsAwayWhileTheClusterIsSlow(t *testing.T) {
 func TestAPrimaryToWhichEveryEdgeLosesPacketsGivesWay(t *testing.T) {
 	t.Parallel()
 	script(t, threeEdgePlan(1), func(w *World, cast []*machine) {
+		w.air.calm = true
 		w.longestWait(2 * time.Second)
 		for _, e := range w.edges {
 			e.pathFault = &pathFault{loss: 0.4, out: true, only: cast[0]}
