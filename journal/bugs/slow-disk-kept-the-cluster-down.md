@@ -14,6 +14,9 @@
 | Turn slow reads into read errors | A folder of which nothing can be read stops its replica, so there would still be no vote. |
 | The replica times its reads, and votes as a damaged disk | Chosen. It is the [unsaved vote](../fences-and-unsaved-votes.md), so the others need no new rule, and those of 0.6.0 take it. |
 
+Our first rule let only a replica that had yet to rejoin withhold its log. But one rejoins before it has replayed. The simulator's check of progress found that in 2 of 4,400 seeds:
+a member with the newest log held up the next start. Members now withhold too, but never from an ordinary election, which counts no damaged disks.
+
 ## What it costs
 
 A very slow disk is now one of P9's bad disks. Before, the group would have waited for it, and so would have outlived it *and* two undetected rollbacks. No rule can have both: if a write is on three disks, of which two come back old,

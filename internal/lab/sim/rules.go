@@ -29,7 +29,7 @@ func (m *machine) checkMessage(message vsr.Message) {
 		if !m.mayVoteUnsaved(message) {
 			m.requireSaved(message.View, "voted")
 		}
-		if head := m.node.Status().Head; message.Head.Op < head && (message.Whole || !m.bad) {
+		if head := m.node.Status().Head; message.Head.Op < head && (message.Whole || !m.bad || !views[message.View].cold) {
 			w.failf("P9: replica %d voted with op %d of a sound log that ends at op %d", m.index, message.Head.Op, head)
 		}
 		m.noteVote(message)

@@ -46,6 +46,35 @@ func TestAColdStartDoesNotWaitForTheSlowReplayOfTheNewestLog(t *testing.T) {
 	})
 }
 
+// A replica rejoins before it has replayed its log. If it then has the newest, no other can win an ordinary election that needs its vote.
+func TestAMemberThatIsStillReplayingSlowlyDoesNotHoldUpTheNextStart(t *testing.T) {
+	t.Parallel()
+	for _, restarted := range []int{2, 4} { // which leaves a quorum of members, or none
+		p := calmPlan()
+		p.VSR.CheckpointBytes, p.VSR.MostCheckpointBytes = 1<<20, 1<<20
+		script(t, p, func(w *World, cast []*machine) {
+			w.churn(50)
+			slow := cast[4]
+			slow.crash(true)
+			end := slow.beginCrawl(true)
+			slow.start()
+			w.until("the slow replica had rejoined", func() bool { return slow.node.Status().Member })
+			head := slow.node.Status().Head
+			cast[0].stalledTil = w.now + time.Hour
+			w.network.intercept = func(from, to int, _ vsr.Message) bool { return from == cast[0].index && to != slow.index }
+			w.command(broker.AppendEndSession(nil, "nobody", 0))
+			w.until("it alone had another entry", func() bool { return slow.node.Status().Synced > head })
+			each(cast[:restarted], func(m *machine) { m.crash(true) })()
+			w.network.intercept = nil
+			each(cast, (*machine).start)()
+			began := w.now
+			w.put()
+			w.expect(w.now-began < 2500*ms, fmt.Sprint("the next write took under 2.5 s, and not ", w.now-began))
+			end()
+		})
+	}
+}
+
 // The last write is only on the slow disk and on one that is then lost.
 func TestASlowDiskCountsAsADamagedOneInAColdStart(t *testing.T) {
 	t.Parallel()

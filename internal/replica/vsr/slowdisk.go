@@ -20,10 +20,13 @@ func (r *Replica) withholdsLog() bool { return r.keepsUnreadable() || r.replayHo
 
 // replayHoldsUpOthers reports whether peers are ready to lead, and wait for nothing but this replica's newer log on its slow disk.
 func (r *Replica) replayHoldsUpOthers() bool {
-	if r.member() || r.HasApplied() || r.cfg.SlowDisk == nil || !r.cfg.SlowDisk() {
+	if !r.replaying() || r.hasPrimary() || r.mode == standing || r.cfg.SlowDisk == nil || !r.cfg.SlowDisk() {
 		return false
 	}
 	ready := func(i int) bool { return r.live(i) && r.peers[i].Able }
 	asNew := func(i int) bool { return ready(i) && !r.peers[i].Head.Before(r.log.head().Stamp()) }
 	return r.count(ready) > 0 && r.count(asNew) == 0
 }
+
+// replaying reports whether the state machine waits for a checkpoint, or for entries that only the disk has.
+func (r *Replica) replaying() bool { return r.applier.loading || r.applier.started < r.log.base.Op }

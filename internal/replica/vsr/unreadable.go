@@ -24,7 +24,7 @@ func (r *Replica) votesUnsaved() bool {
 	return r.election.invite.Cold && r.mode == waiting && r.keepsUnreadable()
 }
 
-// offeredHead returns the entry that a candidate's log must reach to have this replica's vote.
+// offeredHead returns the entry that a candidate's log must reach to have this replica's vote in a cold start.
 // One that withholds its log insists only on what it knows to be committed, and counts as damaged.
 func (r *Replica) offeredHead() Stamp {
 	if r.withholdsLog() {

@@ -80,6 +80,7 @@
 #define UNREADABLE_BUT_WHOLE    32
 #define UNREADABLE_IS_NOT_BAD   33
 #define WITHHOLD_BUT_WHOLE      34
+#define WITHHOLD_IN_ANY_ELECTION 35
 #define ANY_RUN_IS_A_MEMBER     20
 #define ANY_FOLDER_IS_WHOLE     21
 #define BEGIN_AGAIN             22
@@ -117,7 +118,7 @@ byte emptied, aged;
 /* One with a damaged entry is bad until its replica has checked its log and mended that, though it may have rejoined long before. */
 byte unchecked;               /* bit r */
 byte damaged[N];              /* the entry, or 0 */
-/* One whose log was withheld from a cold start is bad until its replica has rejoined or restarted. */
+/* One whose log was withheld from a cold start is bad until its replica follows that view or a later one, or restarts. */
 byte withheld;
 byte restarts;
 
@@ -427,7 +428,7 @@ inline answer() {
 #if SLOW
 		members(emptied | aged | provisional | withheld | bitOf(i));
 		if
-		:: !member[i] && voteHead[c * N + i] != NONE && (count < QUORUM || aged == 0) ->
+		:: (invitedCold[c] || MISTAKE == WITHHOLD_IN_ANY_ELECTION) && voteHead[c * N + i] != NONE && (count < QUORUM || aged == 0) ->
 			withheld = withheld | bitOf(i); voteHead[c * N + i] = 0; voteWhole[c * N + i] = whole[i] && MISTAKE == WITHHOLD_BUT_WHOLE
 		:: skip
 		fi
