@@ -223,3 +223,22 @@ func putCatalogBack(t *testing.T, w *world) {
 		t.Errorf("two logs have their pieces in chain %d", used)
 	}
 }
+
+func TestTheSalvageOfASplitsChildBeforeItsFirstCopyIsAGap(t *testing.T) {
+	w := newWorld(t, 1)
+	w.round()
+	w.split(0)
+	child := w.groups[2]
+	child.down = true
+	w.round()
+	w.now = w.now.Add(time.Second)
+	child.write(0)
+	child.salvage(child.head() - 1)
+	child.down = false
+	for range 3 {
+		w.round()
+	}
+	if times := w.writer.Catalog().Times(); len(times) != 2 || !child.report.GapTo.Equal(times[1].From) {
+		t.Errorf("the backup has %v, and the child has been told %+v", times, child.report)
+	}
+}

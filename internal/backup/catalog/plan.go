@@ -120,8 +120,8 @@ func (c *Catalog) HasTimeBefore(child int) bool {
 // Gap returns the newest stretch of time that a group's copy lacks, after one that it has. Through is zero if it has yet to end.
 func (c *Catalog) Gap(group int) Span {
 	times := c.GroupTimes(group)
-	if len(times) > 0 {
-		for _, undone := range c.Of(group)[0].Undone { // the group had lost these before its copy began
+	if len(times) > 0 && (c.Map.SplitOf(group) == nil || c.Groups[group].Predates) {
+		for _, undone := range c.Of(group)[0].Undone { // the group had lost these before the backup began
 			if before := undone.From.Add(-time.Millisecond); times.Has(before) {
 				times = times.With(Span{before, undone.Through.Add(time.Millisecond)})
 			}
