@@ -390,22 +390,6 @@ func TestAnUploadLeavesADeadEdge(t *testing.T) {
 	}
 }
 
-func TestAnUploadOnALinkThatHasBeenQuickSoonLeavesASilentEdge(t *testing.T) {
-	w := newWorld(t, 1, nil)
-	w.edges = make([]fakeEdge, 3)
-	d := w.connected("gw")
-	d.timed(strings.Repeat("x", 20_000))
-	w.edges[d.core.Memory().Edge-1].dead = true
-	if took := d.timed(strings.Repeat("y", 20_000)); took > time.Second {
-		t.Errorf("it took %v", took)
-	}
-	// A link that has turned slow costs one upload that is given up.
-	d.byteTime, d.reports = time.Second/3000, true
-	if took := d.timed(strings.Repeat("z", 60_000)); took > 25*time.Second {
-		t.Errorf("an upload of 20 s took %v", took)
-	}
-}
-
 func TestALargeWindowLeavesAnEdgeThatAnswersOnlyPings(t *testing.T) {
 	w := newWorld(t, 1, nil)
 	w.edges = make([]fakeEdge, 3)

@@ -71,7 +71,6 @@ type dialer struct {
 	slowUploads   uint8 // large windows given up, since one went quickly
 	needless      uint8 // dials beside a stream that proved as good
 	needlessUntil time.Duration
-	uploadByte    time.Duration // that an upload is allowed, by how the last one went; 0 before the first
 }
 
 func (d *dialer) find(edge int) int {

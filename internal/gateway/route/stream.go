@@ -1,9 +1,6 @@
 package route
 
-import (
-	"cmp"
-	"time"
-)
+import "time"
 
 const (
 	// minPatience is the least silence after which a stream counts as dead.
@@ -27,8 +24,6 @@ const (
 	// link that takes longer than slowestByte for each byte looks dead at first.
 	recordSize  = 16 << 10
 	slowestByte = 400 * time.Microsecond
-	// Once a link has carried an upload, the next may take uploadSlack times as long for each byte.
-	uploadSlack = 4
 )
 
 // A stream is the TLS connection in use.
@@ -81,9 +76,6 @@ func (r *Router) heardStream(now time.Duration, reply Reply, sentAt time.Duratio
 	if reply == Answer && s.uploading() && now-s.largeAt < minPatience {
 		d.slowUploads = 0
 	}
-	if reply == Answer && s.uploading() { // which may be for a small part of the window, so this can err either way
-		d.uploadByte = max(1, min(uploadSlack*(now-s.largeAt)/time.Duration(s.uploadSize), slowestByte))
-	}
 	s.quietSince, s.waiting, s.pings = now, false, 0
 	r.edges.answered(s.edge)
 	r.pace.bound(now - s.since)
@@ -132,7 +124,7 @@ func (r *Router) uploadTime() time.Duration {
 	case !s.uploading():
 		return 0
 	case slow == 0:
-		return time.Duration(min(s.uploadSize, recordSize)) * cmp.Or(r.dialer.uploadByte, slowestByte)
+		return time.Duration(min(s.uploadSize, recordSize)) * slowestByte
 	}
 	return doubled(time.Duration(s.uploadSize)*slowestByte, slow-1)
 }
