@@ -242,3 +242,26 @@ func TestTheSalvageOfASplitsChildBeforeItsFirstCopyIsAGap(t *testing.T) {
 		t.Errorf("the backup has %v, and the child has been told %+v", times, child.report)
 	}
 }
+
+func TestASplitsChildWhoseCopyHasYetToReachTheSplitIsRestoredFromItsParent(t *testing.T) {
+	w := newWorld(t, 1)
+	for range 10 {
+		w.groups[0].write(0)
+	}
+	w.round()
+	w.split(0)
+	w.round()
+	w.round()
+	all, early := w.writer.Catalog().Clone(), w.groups[2].log[3].Header
+	child := all.Newest(2)
+	child.Head, child.HeadSum, child.Commit, child.Through = early.Op, early.Sum, early.Last, time.UnixMilli(int64(early.Clock))
+	plans, err := all.Plans(time.Time{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := w.newRebuild()
+	err = errors.Join(r.Advance(t.Context(), w.archive(), plans[2], plans[2].Chain.Head), r.Close())
+	if split := w.splits.SplitOf(2).At; err != nil || r.Head().Last != split-1 {
+		t.Errorf("it ends at commit %d, and the split is %d: %v", r.Head().Last, split, err)
+	}
+}

@@ -201,9 +201,20 @@ func (c *Catalog) Follow(group int, has wire.Commit) (Plan, bool) {
 	return plan, ok && (plan.Split == 0 || has <= plan.Split)
 }
 
-// planOrInherit is Plan, but a split's child that has no plan of its own gets one for its parent's log from before that split.
+// planOrInherit is Plan, but a split's child that has no plan of its own, or whose copy has yet to reach the split, gets its parent's if that has more.
 func (c *Catalog) planOrInherit(group int, until time.Time) (Plan, bool) {
-	plan, ok := c.Plan(group, until)
+	own, has := c.Plan(group, until)
+	if split := c.Map.SplitOf(group); has && (split == nil || own.Chain.Commit >= split.At) {
+		return own, true
+	}
+	if inherited, ok := c.inherit(group, until); ok && (!has || min(inherited.Chain.Commit, inherited.Split-1) > own.Chain.Commit) {
+		return inherited, true
+	}
+	return own, has
+}
+
+// inherit returns a plan for the log of a group's parent, from before the split that made the group.
+func (c *Catalog) inherit(group int, until time.Time) (plan Plan, ok bool) {
 	for split := c.Map.SplitOf(group); !ok && split != nil; split = c.Map.SplitOf(group) {
 		unborn := c.Unborn(group)
 		group = split.Parent
