@@ -48,6 +48,18 @@ func TestOnlyABackupFromAfterARotationReplacesALostAuthority(t *testing.T) {
 }
 
 // Like one of 0.5.0, the certificate does not name the revocations that its folder knew.
+func TestANameThatIsIssuedAgainWhileAnotherGroupIsDownGetsIn(t *testing.T) {
+	c := startCalm(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
+	name, other := inGroup("meter", 0), c.copyWithAuthority()
+	c.issueByCommand(name + " --role gateway --topics t")
+	c.command(argv("credential revoke --timeout 50s " + name))
+	c.must(local.Each(c.Group(1), (*local.Replica).Kill))
+	_, file := other.issueByCommand(name + " --role gateway --topics t")
+	c.must(local.Each(c.Group(1), (*local.Replica).Start))
+	c.ready()
+	c.pipe("publish", "t", "--credential", file, "--timeout", "50s").send("x\n").end().exits(0)
+}
+
 func TestARevocationCoversAnOldFastCertificateThatNobodyKnowsOf(t *testing.T) {
 	w := startCalm(t, oneSmallGroup).workbench()
 	w.issueAhead("meter")

@@ -17,7 +17,7 @@ import (
 
 // A revocation covers the certificates that are dated before it. So a new certificate must be dated after
 // its name's revocations, and no later than it has to be. One whose date cannot be checked also has wire.Precedents,
-// and so has one of a name that has been revoked, which tells it from those of version 0.5.0.
+// and so has one of a name that may have been revoked, which tells it from those of version 0.5.0.
 
 // maxPostdating is how far ahead a certificate may be dated to get past a revocation. It is valid from a day before its date.
 const maxPostdating = 23 * time.Hour
@@ -51,19 +51,20 @@ type Contact struct {
 
 // Dates places some names' new certificates after their revocations.
 type Dates struct {
-	began      time.Time                  // not after any of them
-	earliest   map[string]uint64          // for each name that is revoked through a time which this machine's clock has not reached
-	precedents map[string]wire.Precedents // for each name with a past; nil if the clock was checked
-	revoked    map[string]config.RevokedName
+	began        time.Time                  // not after any of them
+	earliest     map[string]uint64          // for each name that is revoked through a time which this machine's clock has not reached
+	precedents   map[string]wire.Precedents // for each name with a past; nil if the clock was checked
+	revoked      map[string]config.RevokedName
+	neverRevoked map[string]bool // by the word of every group
 }
 
 // NewDates reads what the folder and the cluster know of the names. It warns of those that another folder may have revoked unseen.
 func NewDates(ctx context.Context, cluster config.Cluster, names []string, contact Contact, warn func(error)) (Dates, error) {
-	revocations, err := knownRevocations(ctx, cluster, names, contact)
+	revocations, neverRevoked, err := knownRevocations(ctx, cluster, names, contact)
 	if err != nil {
 		return Dates{}, err
 	}
-	d := Dates{began: time.Now(), earliest: map[string]uint64{}, revoked: revocations}
+	d := Dates{began: time.Now(), earliest: map[string]uint64{}, revoked: revocations, neverRevoked: neverRevoked}
 	limit := uint64(d.began.Add(maxPostdating).UnixNano())
 	var ahead []string
 	for _, name := range names {
@@ -93,21 +94,21 @@ func NewDates(ctx context.Context, cluster config.Cluster, names []string, conta
 }
 
 // knownRevocations returns the folder's revocations by name, with what the cluster has applied of some names.
-func knownRevocations(ctx context.Context, cluster config.Cluster, names []string, contact Contact) (map[string]config.RevokedName, error) {
+func knownRevocations(ctx context.Context, cluster config.Cluster, names []string, contact Contact) (_ map[string]config.RevokedName, neverRevoked map[string]bool, _ error) {
 	recorded, err := cluster.Revocations()
 	known, applied := make(map[string]config.RevokedName, len(recorded)), map[string]uint64{}
 	for _, r := range recorded {
 		known[r.Name] = r
 	}
 	if !contact.Offline {
-		askApplied(ctx, cluster, names, applied)
+		neverRevoked = askApplied(ctx, cluster, names, applied)
 	}
 	for name, before := range applied {
 		if r := known[name]; before > r.Applied {
 			known[name] = config.RevokedName{Name: name, Applied: before, Pending: slices.DeleteFunc(r.Pending, func(t uint64) bool { return t <= before })}
 		}
 	}
-	return known, err
+	return known, neverRevoked, err
 }
 
 // precedentsOf returns those of each of a register's names that has been issued or revoked before.
@@ -143,7 +144,7 @@ func (d Dates) Precedents(name string) wire.Precedents {
 	switch {
 	case d.precedents != nil:
 		return cmp.Or(d.precedents[name], wire.NewPrecedents(0))
-	case d.revoked[name].Latest() != 0:
+	case d.revoked[name].Latest() != 0 || !d.neverRevoked[name]:
 		return wire.NewPrecedents(d.Earliest(name)) // it outlives every revocation up to its date
 	}
 	return ""

@@ -82,23 +82,28 @@ func List(ctx context.Context, cluster config.Cluster, page config.Page, expirin
 }
 
 // askApplied asks the cluster which of some names are revoked.
-// If every group answers, that replaces what the folder has recorded.
-func askApplied(ctx context.Context, cluster config.Cluster, names []string, applied map[string]uint64) {
+// If every group answers, that replaces what the folder has recorded. It returns the names of which no group has a revocation.
+func askApplied(ctx context.Context, cluster config.Cluster, names []string, applied map[string]uint64) (neverRevoked map[string]bool) {
 	if len(names) == 0 {
-		return
+		return nil
 	}
 	clients, err := admin.OpenGroups(cluster)
 	if err != nil {
-		return
+		return nil
 	}
 	defer clients.Close()
 	groups, err := admin.AskGroups(clients, func(c *admin.Client) (admin.Revoked, error) { return c.Revoked(ctx, c.Glance(ctx), names) })
-	for i := 0; i < len(names) && err == nil; i++ {
-		applied[names[i]] = groups[0].Before[i]
-		for _, g := range groups[1:] {
-			applied[names[i]] = min(applied[names[i]], g.Before[i])
+	if err != nil {
+		return nil
+	}
+	neverRevoked = make(map[string]bool, len(names))
+	for i, name := range names {
+		applied[name], neverRevoked[name] = groups[0].Before[i], true
+		for _, g := range groups {
+			applied[name], neverRevoked[name] = min(applied[name], g.Before[i]), neverRevoked[name] && g.Before[i] == 0
 		}
 	}
+	return neverRevoked
 }
 
 func namesOf(grants []config.Grant) []string {

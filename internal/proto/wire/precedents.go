@@ -13,7 +13,7 @@ const MaxPrecedents = 8
 
 // Precedents is what a certificate's issuer knew of its name, if that issuer could not check its clock against the cluster's.
 // The certificate's date may then be too late, so it outlives only the revocations that are listed here.
-// If the date was checked, it is empty, unless the name had been revoked: it then has the time at which issuing began.
+// If the date was checked, it is empty, unless the name may have been revoked: it then has the time at which issuing began.
 //
 //	| the time of the name's last revocation, or 0 | the date of a later certificate or pending revocation... |, as varints
 type Precedents string
