@@ -88,10 +88,13 @@ func (c *Core) noteRequest(now time.Duration, conn *Conn) {
 
 // delays reports whether a connection's client would wait for less if the connection were closed.
 func (t *trouble) delays(conn *Conn) bool {
-	switch custodian, _ := conn.closer.(Custodian); {
+	custodian, _ := conn.closer.(Custodian)
+	// A gateway's connection, or an MQTT client's, goes on being served by other groups while this one is down.
+	onlyForThisGroup := conn.terms == StreamTerms || conn.terms.Guest && conn.identity.Role != Gateway && custodian == nil
+	switch {
 	case conn.closer == nil || custodian != nil && custodian.HasOnlyCopies():
 		return false
-	case conn.calls > 0 && (conn.terms == StreamTerms || conn.terms.Guest):
+	case conn.calls > 0 && onlyForThisGroup:
 		return true
 	case conn.identity.Role == Admin:
 		return false

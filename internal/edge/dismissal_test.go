@@ -115,3 +115,31 @@ func TestAConnectionThatHasTheOnlyCopyOfAMessageIsNotDismissed(t *testing.T) {
 		t.Errorf("closed: %t; the edge is outdone: %t", c.conn.closed, w.core.Uplink.Outdone(w.now))
 	}
 }
+
+type mqttClient struct{ client }
+
+func (*mqttClient) HasOnlyCopies() bool { return false }
+
+// No edge does better while a group is down, and such a connection is being served by other groups.
+func TestAGuestThatOtherGroupsServeIsNotDismissedForOneThatIsDown(t *testing.T) {
+	o := &outage{world: newWorld(t, 100, Config{})}
+	device := &mqttClient{client{w: o.world}}
+	device.asker = device
+	device.conn, _ = o.core.OpenGuest(o.now, Identity{Name: "dashboard", Role: Consumer}, o.core.Uplink.Heard(), device)
+	gateway := o.open(Identity{Name: "meter", Role: Gateway, Follow: []string{""}}, GuestTerms)
+	reader := o.open(Identity{Name: "reader", Role: Consumer}, GuestTerms)
+	o.core.Uplink.Down(0)
+	stays := map[*client]bool{&device.client: true, gateway: true, reader: false}
+	for c := range stays {
+		c.advance()
+	}
+	for range 4 {
+		o.ping()
+		o.core.Tick(o.now)
+	}
+	for c, want := range stays {
+		if c.conn.closed == want {
+			t.Errorf("%s was dismissed: %t", c.conn.identity.Name, c.conn.closed)
+		}
+	}
+}
