@@ -11,3 +11,6 @@
 Left to try: after a pause, a client asks first, and sends the write only once the primary has answered. A sleeping gateway's first write of the outage would then never leave it. That costs the round trip that vouchers save, and does not help a gateway that was writing as the cluster stopped.
 
 It has not been built. Every sleeping gateway would pay that round trip on every write, to spare one true "unknown" at each disaster. It would also do nothing for an HTTPS device, which is what the test uses.
+
+**A test that meets this limit.** `TestAGatewayWritesAtOnceAndLosesNothingToAnEarlierSalvageOfItsGroup` failed once, at a load average of 290 on 32 cores, with "may have run".
+A gateway that repeats its datagram before the first answer cannot prove that the old cluster took neither copy, as the table in the reference on vouchers says. Pausing the edge for 0.9 s gives the same failure in 0.6.0, in two runs of two. The test is unchanged.
