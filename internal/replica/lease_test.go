@@ -262,9 +262,10 @@ func TestAnMQTTSessionDoesNotExpireWhileItsConsumersAllowanceIsUsedUp(t *testing
 	l.fill()
 	l.useReserve(routineShare)
 	l.useConsumersAllowance()
+	others := l.useTurns()
 	expect(t, "its return", follower{name: "dashboard"}.connectMQTT(l), wire.RetryLater)
 	for end := l.now + 2*time.Minute; l.now < end; l.pass(time.Second) {
 		l.useConsumersAllowance()
 	}
-	expect(t, "the positions of it and of billing", l.primary().machine.broker.Stats().Consumers, 2)
+	expect(t, "the positions of it and of billing", l.primary().machine.broker.Stats().Consumers-others, 2)
 }

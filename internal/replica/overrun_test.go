@@ -319,12 +319,12 @@ func (b *bystander) creepFor(d time.Duration) (taken int) {
 }
 
 // shrinkBudget lowers the budgets until so much of their reserve is used.
-func (b *bystander) shrinkBudget(overdraft float64) {
-	budget := int64(float64(b.node.Status().DiskUsed) / (0.9 + overdraft/10))
-	for _, n := range b.nodes {
+func (l *link) shrinkBudget(overdraft float64) {
+	budget := int64(float64(l.node.Status().DiskUsed) / (0.9 + overdraft/10))
+	for _, n := range l.nodes {
 		n.config.DiskBudget = budget
 	}
-	b.pass(settleTime)
+	l.pass(settleTime)
 }
 
 func TestAConsumerCommitsOnAFullDiskWhileTheOneThatHoldsTheLogIsSilent(t *testing.T) {

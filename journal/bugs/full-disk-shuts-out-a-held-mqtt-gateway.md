@@ -1,7 +1,26 @@
-# Open: a full disk shuts out the MQTT gateway whose records fill it
+# A full disk shut out the gateway whose held records filled it
 
-- **Found by:** seed 933000665 at `77a20f4f`, with `-focus read-errors,resize`. It was the only one of about 17,000 seeds of related themes to fail so. No disk fault seems to have a part in it.
-- **How it shows:** Writes stop for good on a full disk of 48 KiB. Records under `a/` are held for an MQTT gateway that has yet to subscribe, and they have filled the room for kept records. The log is pinned by a few unread records of another topic, which then cannot be kept.
-  Each connection of that gateway ends with "no session was made in 20s", so it never reads what would free the room.
-- **Likely cause, not traced:** A full disk logs a new session only if that seems to free space, and the oldest record of the log is not this gateway's.
-- **Test:** None. No fix has been tried.
+**Found by** seed 933000665 at `77a20f4f`, with `-focus read-errors,resize`. Neither theme has a part in it. Release 0.6.0 (`9cc0fc74`) has it too: the four tests of a single reader fail there alike.
+
+**How it showed.** Writes stopped for good. Records that were held for an MQTT gateway, which had yet to subscribe, filled the room for kept ones. So a few unread records of another topic could not be kept, and held the log.
+Each connection of that gateway ended with "no session was made in 20s".
+
+**Cause.** From 70% of the reserve a gateway was let in only if it held the oldest part of the log. A position on kept records counted as that, but a hold on them did not, and the seed's disk stood at 143%. Three more readers were shut out in the same way:
+
+- a gateway that opens its first position over kept records that nobody holds;
+- a consumer of kept records that must connect first, once others have used the consumers' shared allowance;
+- a gateway whose held records follow a few that nobody reads. The keeper makes way for a position that is refused, and was not told of a hold.
+
+**Fix.** A hold, and a position that is about to be opened, are rated as a position just before their oldest record. If that record is kept, or lies in the oldest part of the log, the reader may take a turn where it would be refused. Otherwise the keeper makes way for it.
+
+| option | why or why not |
+|---|---|
+| Admit every such reader, as the one that holds the log is | A fleet may have a kept command each, and reading it may free nothing. The first 50 of 400 gateways took the disk from 72% of its reserve to 85%. |
+| Charge each command to a shared allowance | Not built. A fleet would spend it all on CONNECTs, and none would reach its commit. |
+| **Charge each reader's whole allowance to a shared one, once** | A reader that begins can finish, and one that reconnects without end takes no other's turn. Of 400 gateways, 16 were served, for 5% of the reserve. |
+
+**Limit.** Turns go to whoever asks first, since the primary does not know how many bytes each reader would free. A budget of 4 GiB has about 8,000 at once, and 1,000 more after each pause. If more gateways than that must read before the oldest records fit, an operator has to make room.
+
+**Test.** `TestAnMQTTGatewayWhoseHeldRecordsAreKeptFreesAFullDisk` in the simulator, `internal/replica/backlog_test.go`, and two planted bugs. With the fix applied to `77a20f4f`, the seed runs alike until the gateway is let in, and passes.
+
+**Cost.** No format change. On a full disk, each command with which a consumer begins looks at all consumers' positions.

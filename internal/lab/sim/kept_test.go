@@ -1,9 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/replica"
 )
 
 // Every copy of the kept records that any disk first had is gone by the end.
@@ -31,6 +34,51 @@ func TestKeptRecordsOutliveEveryDisk(t *testing.T) {
 					w.auditReplica(m)
 				}
 				w.expect(w.Paths["kept: parcel renewed"] > 0, "copies were copied again")
+			})
+		})
+	}
+}
+
+// The oldest records that hold the log have no reader, and can be kept only once the gateway has read its own.
+func TestAnMQTTGatewayWhoseHeldRecordsAreKeptFreesAFullDisk(t *testing.T) {
+	t.Parallel()
+	for _, qos := range []int{1, 2} {
+		t.Run(fmt.Sprint("QoS ", qos), func(t *testing.T) {
+			p := calmPlan()
+			p.Strays, p.Consumers, p.DiskBudget, p.SegmentSize = 1, 2, 192<<10, 1024
+			script(t, p, func(w *World, _ []*machine) {
+				w.addMQTTClient()
+				c := w.addMQTTClient()
+				if c.becomeSubscriber(); qos == 2 {
+					c.subscribeAtQoS2()
+				}
+				c.tellOfHold()
+				w.plan.Pieced = 1
+				writeUnread := func(topic string, bytes int64) {
+					for bytes > 0 {
+						bytes -= int64(len(w.stored(topic).Payload))
+					}
+				}
+				room := replica.KeptLimit(p.DiskBudget)
+				writeUnread("a/0", room*2/3)
+				for w.oracle.reference.Stats().KeptBytes < room*2/3 {
+					w.stored("b/0")
+				}
+				writeUnread("b/1", room/2)
+				for w.oracle.reference.Stats().RetainedBytes < p.DiskBudget*2/3 {
+					w.stored("b/0")
+				}
+				// The budget is lowered until the reserve is used further than gateways with unread records may go.
+				for w.runFor(time.Second); w.primary().node.Status().Room.Space.Overdraft < 0.7; w.runFor(5 * time.Second) {
+					used := w.primary().node.Status().DiskUsed
+					for _, m := range w.machines {
+						m.budget = used
+					}
+					w.crashAll()
+				}
+				w.devices[1].write("b/0")
+				w.heal()
+				w.self.every(100*ms, c.tick)
 			})
 		})
 	}

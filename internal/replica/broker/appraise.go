@@ -30,6 +30,9 @@ func (b *Broker) Appraise(commands []byte, reach int64) (list []Appraisal) {
 		case cmd.Kind == wire.KindClose && c.Decode(cmd.Body) == nil && c.Session <= wire.SessionID(b.entry.Commit) && !b.isLive(c.Session):
 			a.Use = NoUse
 		}
+		if a.Use == Begins {
+			readers.NotePositions(&a)
+		}
 		list = append(list, a)
 	}
 	return list

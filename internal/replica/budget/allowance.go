@@ -23,9 +23,10 @@ const (
 // An allowance is the bytes of log that may go to commands which
 // free nothing by themselves. The zero allowance is unspent.
 type allowance struct {
-	spent  int64
-	renews time.Duration // if it is used up
-	pauses uint8
+	spent   int64
+	renews  time.Duration // if it is used up
+	pauses  uint8
+	hasTurn bool // see Ration.takesTurn
 }
 
 func (a *allowance) has(now time.Duration) bool { return now >= a.renews }

@@ -43,10 +43,13 @@ type Ration struct {
 	// Readers need the reserve for steps that free nothing by themselves, and that a broken one may repeat without end.
 	credentials allowances
 	consumers   allowance // of all that do not hold the log, so that they leave room for priority writes
+	turns       allowance // see takesTurn
 }
 
 // Renew makes every allowance whole. It is for the end of a shortage.
-func (r *Ration) Renew() { r.credentials, r.consumers = allowances{}, allowance{} }
+func (r *Ration) Renew() {
+	r.credentials, r.consumers, r.turns = allowances{}, allowance{}, allowance{}
+}
 
 // Holders lists the credentials that are refused for what they hold, largest first.
 func (r *Ration) Holders(s *Standing, unreleased []broker.Sample) []Holder {
@@ -91,6 +94,7 @@ func (r *Ration) Admits(s *Standing, cmd *wire.Command, a *broker.Appraisal) boo
 	case cmd.Kind == wire.KindHandOver && a.Use == broker.Unblocks && !s.reaches(consumersShare):
 		return r.chargeReaders(s, wire.HandOver(cmd.Body), cost)
 	}
+	early := func() bool { return a.Early && r.takesTurn(s, own(), cmd.Gateway) && allowed() }
 	switch a.Use {
 	case broker.Frees:
 		// Its reader waits for it. With records smaller than a commit, the log must then grow before it can shrink.
@@ -98,13 +102,21 @@ func (r *Ration) Admits(s *Standing, cmd *wire.Command, a *broker.Appraisal) boo
 	case broker.Unblocks:
 		return allowed()
 	case broker.Begins, broker.Advances:
-		return r.admitsConsumers(s) && (a.Strides || allowed()) && r.consumers.spend(s.Now, cost, s.Reserve/8)
+		return r.admitsConsumers(s) && (a.Strides || allowed()) && r.consumers.spend(s.Now, cost, s.Reserve/8) || early()
 	case broker.Delivers:
-		return s.Overdraft < deliveryShare && allowed()
+		return s.Overdraft < deliveryShare && allowed() || early()
 	case broker.Acknowledges:
-		return s.Overdraft < deliveryShare
+		return s.Overdraft < deliveryShare || early()
 	}
 	return false
+}
+
+// takesTurn reports whether a reader of early records (see broker.Appraisal) may go on where others are refused. Such a reader
+// may be the only one that can free the disk, but a whole fleet may have a kept record each. So they share an allowance,
+// which pays once for all that a reader's own allows it: those that begin can finish, and a broken one takes no other's turn.
+func (r *Ration) takesTurn(s *Standing, own *allowance, gateway bool) bool {
+	own.hasTurn = own.hasTurn || r.turns.spend(s.Now, allowanceSize(s.Reserve, gateway), s.Reserve/8)
+	return own.hasTurn
 }
 
 // chargeReaders divides the cost of an edge's hand-over among its gateways, and reports whether any of them had an allowance left.

@@ -46,8 +46,11 @@ type Appraisal struct {
 	// Strides says that an advance passes the last record of its prefix, or a long stretch
 	// of log (the reach). Such advances are rare enough to be logged on a full disk.
 	Strides bool
-	// Behind is a position of its sender that holds a record, though not the oldest part of the log; or 0.
+	// Behind is where its sender has yet to read from, if that is not the oldest part of the log; or 0.
 	Behind wire.Commit
+	// Early says that its sender has yet to read a record that is kept, or lies in the oldest part of the log.
+	// Others' records may hold the log only because there is no room to keep them until that one is read.
+	Early bool
 	// Waning is the session of a submit that is no keep-alive, if a third of its lease has passed.
 	Waning wire.SessionID
 }
@@ -98,36 +101,74 @@ func (r Appraiser) Reader() Appraisal {
 		}
 		return Appraisal{Use: Begins}
 	}
-	a := Appraisal{Use: r.hold(name)}
+	a := r.hold(name)
 	for ref := range r.st.consumers.ofGateway(name) {
 		switch c := r.st.consumers.at(ref); {
 		case !r.st.release.ledger.hasRecordAhead(c) || c.standing == retired:
 		case r.bytesAt(c.position) <= r.near:
 			return Appraisal{Use: Unblocks}
 		default:
-			a.Use, a.Behind = max(a.Use, Delivers), min(cmp.Or(a.Behind, c.position), c.position)
+			a.Use = max(a.Use, Delivers)
+			r.noteUnread(&a, c.position)
 		}
 	}
 	return a
 }
 
 // hold rates a gateway by the prefixes that it follows and has no position over.
-func (r Appraiser) hold(gateway string) Use {
-	ref, use := r.st.follows.find(gateway), SomeUse
+func (r Appraiser) hold(gateway string) Appraisal {
+	ref, a := r.st.follows.find(gateway), Appraisal{Use: SomeUse}
 	if ref == 0 {
-		return use
+		return a
 	}
 	positions := r.st.consumers.scopesOf(gateway)
 	for prefix := range r.st.follows.prefixes(ref) {
 		switch {
 		case slices.ContainsFunc(positions, func(position Scope) bool { return position.coversAll(prefix) }):
 		case prefix != "" && prefix == r.st.pin().Followed:
-			return Unblocks
-		case r.hasRecord([]byte(prefix)):
-			use = Delivers
+			return Appraisal{Use: Unblocks}
+		default:
+			r.noteNewPrefix(&a, []byte(prefix))
 		}
 	}
-	return use
+	return a
+}
+
+// noteNewPrefix rates a reader that has no position over a prefix as if it had one just before the oldest record there.
+func (r Appraiser) noteNewPrefix(a *Appraisal, prefix []byte) {
+	oldest := r.st.release.ledger.prefix(prefix).oldest
+	if oldest == none {
+		return
+	}
+	if r.st.entry.Command.Gateway {
+		a.Use = max(a.Use, Delivers)
+	}
+	r.noteUnread(a, oldest-1)
+}
+
+// noteUnread notes that the sender has yet to read a record after a commit number.
+func (r Appraiser) noteUnread(a *Appraisal, after wire.Commit) {
+	if r.bytesAt(after) <= r.near {
+		a.Early = true
+	} else {
+		a.Behind = min(cmp.Or(a.Behind, after), after)
+	}
+}
+
+// NotePositions completes the appraisal of a command with which a consumer Begins. It looks at
+// all consumers' positions, so it does nothing unless the disk is full.
+func (r Appraiser) NotePositions(a *Appraisal) {
+	if !r.st.host.DiskFull() || !r.st.entry.Format.Has(rule.ReleaseByTopic) {
+		return
+	}
+	for _, ref := range r.st.consumers.others {
+		if _, owner := r.st.consumers.prefixAndOwner(ref); owner != string(r.st.entry.Command.Name) {
+			continue
+		}
+		if c := r.st.consumers.at(ref); c.standing != retired && r.st.release.ledger.hasRecordAhead(c) {
+			r.noteUnread(a, c.position)
+		}
+	}
 }
 
 func (r Appraiser) position(p *wire.Position) Appraisal {
@@ -142,8 +183,8 @@ func (r Appraiser) position(p *wire.Position) Appraisal {
 		return Appraisal{Use: Unblocks}
 	case c == nil:
 		a := r.Reader()
-		if cmd := &r.st.entry.Command; cmd.Gateway && cmd.Denied == 0 && p.Op == wire.PositionOpen && r.hasRecord(p.Prefix) {
-			a.Use = max(a.Use, Delivers)
+		if r.st.entry.Command.Denied == 0 && p.Op == wire.PositionOpen {
+			r.noteNewPrefix(&a, p.Prefix)
 		}
 		return a
 	case p.Op == wire.PositionAdvance && p.Commit != 0 && r.st.isSettled(c, p):
@@ -157,7 +198,7 @@ func (r Appraiser) position(p *wire.Position) Appraisal {
 	case asks && isNear:
 		return Appraisal{Use: Unblocks}
 	case asks:
-		a.Use = r.Reader().Use
+		a = r.Reader()
 	case !r.st.release.ledger.hasRecordAhead(c):
 	case isNear:
 		return Appraisal{Use: Frees, Passes: r.bytesPassed(c, p), Strides: r.catchesUp(c, p)}
@@ -212,11 +253,6 @@ func (r Appraiser) namesPin(p *wire.Position) bool {
 		return p.Op == wire.PositionOpen && r.st.entry.Command.Gateway && hasPrefix(p.Prefix, pin.Followed)
 	}
 	return pin.Consumer == string(p.Name) || p.Op == wire.PositionOpen && pin.Topic != "" && hasPrefix([]byte(pin.Topic), string(p.Prefix))
-}
-
-// hasRecord reports whether a prefix has a record that the sweep has seen and not released.
-func (r Appraiser) hasRecord(prefix []byte) bool {
-	return r.st.release.ledger.prefix(prefix).oldest != none
 }
 
 // Kafka rates a fetch as it would the commit that the fetch makes possible.

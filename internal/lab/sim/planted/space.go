@@ -17,5 +17,9 @@ var spaceBugs = []bug{
 		"space: nothing is copied for a backup with a smaller budget", "internal/replica/keeper.go",
 		"&& state.Bytes < backup/2", "&& state.Bytes < backup*0",
 	},
+	{
+		"space: a gateway whose held records fill the room for kept ones is shut out", "internal/replica/budget/ration.go",
+		"deliveryShare && allowed() || early()", "deliveryShare && allowed()",
+	},
 	{"space: a full disk logs more time than has passed", "internal/replica/idle.go", "LeapTime(owed)", "LeapTime(2 * owed)"},
 }

@@ -11,6 +11,8 @@ var unitBugs = map[bug][]string{
 		"edge/mqttconn", "TestRetainedMessagesComeBeforeAnyNewerRecord"),
 	{"mqtt shared: on a full disk a member at a live edge is taken for gone", "internal/replica/presence/rollcall.go", "[missedCalls-1]", "[0]"}: unitTest(
 		"lab/sim", "TestAMemberTakesOverFromOneWhoseEdgeDiesWhileTheDiskIsFull"),
+	{"space: every gateway with a kept record gets a turn", "internal/replica/budget/ration.go", "own.hasTurn || r.turns", "true || r.turns"}: unitTest(
+		"replica", "TestAFleetWithKeptRecordsLeavesAFullDiskWithinItsBudget"),
 	{"mqtt QoS 2: the PUBREL does not wait for the session", mqttExactly, "(!o.Received || sub.isStored(o.revision))", "true"}: unitTest(
 		"edge/mqttconn", "TestAtQoS2EachPacketWaitsForTheSessionAndThePositionForThePubComp"),
 	{"orders: a checkpoint sees later stages", fatesTable, "if p.epoch != t.epoch {", "if false {"}: {
