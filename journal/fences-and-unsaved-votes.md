@@ -65,19 +65,16 @@ A replica that an operator leaves out saves nothing either, so the same two mist
 | no fences, five replicas | 2 | 3, 1, 1 | 2.7 million | holds |
 | no fences | 2 | 3, 2, 3 | 31.0 million | holds |
 | no fences | 1 | 3, 2, 3 | 14.2 million | holds |
-| no fences, with [slow replays](bugs/slow-disk-kept-the-cluster-down.md) | 2 | 3, 2, 2 | 8.0 million | holds |
 | C excused, with `start --without` | 2 | 4, 2, 1 | 21.0 million | holds |
 | a fence may be made | 2 | 4, 1, 2 | 4.2 million | holds |
 | C excused, and A unreadable | 1 | 4, 2, 2 | 5.5 million | holds |
 | the same | 2 | 4, 2, 2 | 12.7 million | holds |
 
-`scripts/check-model` runs the second, with slow replays, and the last but one. It requires each of these mistakes to fail. Those of rules 7 and 8 take too long for it, and failed after 6.1 and 7.0 million states.
+`scripts/check-model` runs the second and the last but one. It requires each of these mistakes to fail. Those of rules 7 and 8 take too long for it, and failed after 6.1 and 7.0 million states.
 
 | mistake | states until it fails, about |
 |---|---|
-| An unreadable or slow disk is not counted among the bad ones | 0.1 million |
-| A withheld log counts as a whole disk | 0.01 million |
-| A log is withheld from an ordinary election | 0.02 million |
+| An unreadable disk is not counted among the bad ones | 0.1 million |
 | Excuse before the fence is committed | 0.8 million |
 | Count a fenced replica's acknowledgement | 0.03 million |
 | Leave out rule 5 | 0.2 million |

@@ -23,8 +23,8 @@ type machine struct {
 	w     *World
 	index int
 	fs    *vfs.Mem
-	reads *readWatch   // fs, as this run uses it
-	disk  *store.Store // nil in a stand-in
+	reads *readWatch // fs, as this run uses it
+	disk  *store.Store
 
 	residence
 	cast      *cast      // nil until the group is first resized
@@ -35,7 +35,6 @@ type machine struct {
 	stalledTil time.Duration // the log lane does nothing before then
 	syncTime   time.Duration // added to each of the log lane's syncs
 	slowTil    time.Duration // nor do the read and bulk lanes before then
-	crawl      *crawl        // set while its reads all but never end
 	readRate   int           // bytes a second, if its reads hold up its writes
 	savedView  vsr.View
 	links      []*link
@@ -90,10 +89,6 @@ func (m *machine) start() {
 		m.following.start()
 		return
 	}
-	if m.crawl != nil && !m.crawl.opens {
-		m.startStandIn()
-		return
-	}
 	m.begin()
 	disk, found, err := m.openDisk()
 	if err != nil {
@@ -139,8 +134,6 @@ func (m *machine) runNode(disk *store.Store, found vsr.Recovered) {
 		},
 	}
 	config.Index, config.Replicas, config.Lineup, config.Group = m.index, m.size(), m.lineupNumber(), m.group()
-	slow := m.crawl != nil
-	config.SlowDisk = func() bool { return slow }
 	config.Growth, config.TableMemory = p.Growth, p.memoryOf(m.index)
 	if m.miscounts {
 		config.Replicas = otherSize(p.Replicas)
@@ -231,7 +224,6 @@ func (m *machine) stopped(err error) {
 // crash kills the process. With the power goes what was not synced, and the
 // peers hear only silence.
 func (m *machine) crash(power bool) {
-	m.crawl.interrupt()
 	if m.following.interrupt(); m.dead {
 		return
 	}
@@ -334,9 +326,6 @@ func (m *machine) step(peer *machine, message vsr.Message, connected bool, speak
 
 // Run implements vsr.Host.
 func (m *machine) Run(lane vsr.Lane, work, done func()) {
-	if m.holdsBack(lane, work, done) {
-		return
-	}
 	if lane == vsr.LaneRead && m.readRate > 0 {
 		work, done = m.readSlowly(work, done)
 	}

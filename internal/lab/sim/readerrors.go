@@ -13,11 +13,7 @@ func (w *World) failReadsOften() {
 		if w.healed {
 			return
 		}
-		switch {
-		case slices.ContainsFunc(w.machines, func(m *machine) bool { return m.bad || m.miscounts }):
-		case w.chance(0.25):
-			w.crawlAfterPowerCut()
-		default:
+		if !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.bad || m.miscounts }) {
 			w.failReadsAtRandom()
 		}
 		w.failReadsOften()

@@ -29,7 +29,7 @@ func (m *machine) checkMessage(message vsr.Message) {
 		if !m.mayVoteUnsaved(message) {
 			m.requireSaved(message.View, "voted")
 		}
-		if head := m.node.Status().Head; message.Head.Op < head && (message.Whole || !m.bad || !views[message.View].cold) {
+		if head := m.node.Status().Head; message.Head.Op < head && !m.mayVoteUnsaved(message) {
 			w.failf("P9: replica %d voted with op %d of a sound log that ends at op %d", m.index, message.Head.Op, head)
 		}
 		m.noteVote(message)
@@ -61,10 +61,10 @@ func (m *machine) checkMessage(message vsr.Message) {
 }
 
 // mayVoteUnsaved reports whether a vote needs no sync. It must be for another replica's cold start, call its disk damaged, and
-// come from a stand-in, or from a disk that the run has had read errors from and has left as it was.
+// come from a disk that the run has had read errors from and has left as it was.
 func (m *machine) mayVoteUnsaved(vote *vsr.Vote) bool {
 	return m.w.oracle.views[vote.View].cold && !vote.Whole && int(vote.View)%m.size() != m.index && m.bad &&
-		(m.standsIn() || m.reads.refused && m.disk.Provisional())
+		m.reads.refused && m.disk.Provisional()
 }
 
 func (m *machine) requireSaved(v vsr.View, deed string) {

@@ -25,7 +25,6 @@ type opening struct {
 	checked, total atomic.Int64
 	spaceless      atomic.Int32           // how many writes wait for space
 	moving         atomic.Pointer[string] // what a replica that is moving here is doing
-	standDown      func()                 // see standInIfSlow
 }
 
 func (o *opening) describe() string {
@@ -50,7 +49,7 @@ func (s *server) openStore(ctx context.Context) (*store.Store, vsr.Recovered, er
 			}
 		})
 	})
-	return store.Open(timedFS{s.options.FS, &s.diskTimer}, store.Identity{Cluster: s.config.History(), Replica: s.config.Index}, store.Options{
+	return store.Open(s.options.FS, store.Identity{Cluster: s.config.History(), Replica: s.config.Index}, store.Options{
 		SegmentSize: store.SegmentSizeFor(int64(s.config.DiskBudget)),
 		CheckLater:  true, Load: replica.Preload,
 		Patient:  func(fs vfs.FS) vfs.FS { return waitForSpace(ctx, fs, s.log, &s.opening.spaceless) },
@@ -77,20 +76,12 @@ func (s *server) narrateRecovery(ctx context.Context) {
 // Opening implements [admin.Backend].
 func (b backend) Opening() bool { return !b.opening.over.Load() }
 
-// isArriving reports whether this is a new machine of the replica, which has yet to take over.
-func (s *server) isArriving() bool {
-	return s.config.Residence().Since > s.book.Residence(s.config.Index).Since
-}
-
 func (b backend) openingStatus() admin.Status {
 	s := admin.Status{
 		Index: b.config.Index, Status: admin.Recovering, Opening: true, Waiting: b.opening.describe(),
-		Arriving: b.isArriving(),
+		Arriving: b.config.Residence().Since > b.book.Residence(b.config.Index).Since,
 		Listen:   b.config.Listen, Log: admin.Log{Budget: int64(b.config.DiskBudget)},
 		Lineups: admin.Lineups{Own: int(b.lineup()), Waiting: b.opening.forking.Load()},
-	}
-	if b.diskTimer.isSlow() {
-		s.Waiting += ", on a disk that is very slow"
 	}
 	if b.successor != nil {
 		s.Opening, s.Arriving = false, false

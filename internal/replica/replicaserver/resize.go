@@ -118,9 +118,6 @@ func (s *server) dismiss(ctx context.Context, number int, addresses []string, su
 
 // serveFollower answers a new machine of one of this lineup's replicas, or a replica of a later lineup.
 func (s *server) serveFollower(ctx context.Context, c *conn) {
-	if s.store == nil {
-		return // a stand-in has nothing to lend, and cannot retire
-	}
 	index, _ := c.peer.ReplicaIndex()
 	source := &s.source
 	if theirs := vsr.Lineup(c.peer.Lineup); theirs != s.lineup() {

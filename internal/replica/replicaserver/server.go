@@ -70,8 +70,7 @@ type server struct {
 	refused   atomic.Pointer[time.Time] // when a peer last took this process for a copy
 	successor *config.Lineup            // if the replica has retired
 	opening   opening                   // the node may be used only once it is over
-	store     *store.Store              // nil until then, and in a stand-in
-	diskTimer diskTimer
+	store     *store.Store              // nil until then
 
 	mu     sync.Mutex // the node's lock
 	node   *replica.Node
@@ -159,8 +158,6 @@ func runOnce(ctx context.Context, cfg config.Replica, options Options) error {
 	if successor != nil {
 		return abandon(s.signpost(ctx, successor))
 	}
-	s.opening.standDown = s.standInIfSlow(ctx)
-	defer s.opening.standDown()
 	disk, found, err := s.openStore(ctx)
 	if err != nil {
 		return abandon(err)
@@ -280,9 +277,7 @@ func (s *server) makeNode(life context.Context, disk *store.Store, found vsr.Rec
 	s.running.Go(func() { memory.watch(life) })
 	node.OnCopy, node.TableMemory = s.openPast(), memory.bytes.Load
 	s.openNames()
-	node.SlowDisk = s.diskTimer.isSlow
-	s.node = replica.New(node, s, disk, found) // which reads the end of the log
-	s.opening.standDown()
+	s.node = replica.New(node, s, disk, found)
 	s.revocations.node, s.carrier = s.node, newCarrier(s)
 	s.node.Recall(s.revocations.list.All())
 	s.loadLockedKeys()
@@ -300,7 +295,9 @@ func (s *server) startWork(ctx context.Context, timings *prometheus.HistogramVec
 	s.running.Go(func() { s.saveBlocklist(ctx) })
 }
 
-func (s *server) dialPeers(ctx context.Context) {
+// start starts the node's other goroutines. They end with ctx, which also closes l.
+func (s *server) start(ctx context.Context, l listeners) {
+	context.AfterFunc(ctx, l.close)
 	for peer := range s.peers {
 		for _, r := range s.peers[peer].routes {
 			if peer != s.config.Index {
@@ -308,12 +305,6 @@ func (s *server) dialPeers(ctx context.Context) {
 			}
 		}
 	}
-}
-
-// start starts the node's other goroutines. They end with ctx, which also closes l.
-func (s *server) start(ctx context.Context, l listeners) {
-	context.AfterFunc(ctx, l.close)
-	s.dialPeers(ctx)
 	s.running.Go(func() { s.narrate(ctx) })
 	s.running.Go(func() { s.narrateRecovery(ctx) })
 	s.running.Go(func() { s.saveLockedKeys(ctx) })

@@ -83,11 +83,6 @@ func Open(fsys vfs.FS, id Identity, opts Options) (*Store, vsr.Recovered, error)
 	return s, found, nil
 }
 
-// OpenBlank is Open for an empty folder in memory.
-func OpenBlank() (*Store, vsr.Recovered, error) {
-	return Open(vfs.NewMem(0), Identity{}, Options{SegmentSize: pageSize})
-}
-
 // withSyncedFile syncs a file before use reads it: a process that was killed
 // leaves writes that can be read but would not survive a power cut.
 func withSyncedFile(fsys vfs.FS, name string, use func(f vfs.File, size int64) error) error {

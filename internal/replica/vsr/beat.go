@@ -106,7 +106,7 @@ func (r *Replica) beat() {
 		Head: r.offeredHead(), Acked: min(r.ackable(), r.backup.acked), Commit: r.commit, Checkpoint: r.saver.current,
 		Keep: r.meta.Keep, DigestOp: mark.op, Digest: mark.digest, Roster: r.logRoster(),
 		Far: r.backup.far, Stalled: r.diskStalled(), Roomless: r.roomless(), Done: r.done(), Asks: p.asks, Saving: !r.viewSaved(),
-		Proved: !r.member() && r.proved(), StandIn: r.cfg.StandIn, Probes: true, Unhindered: !r.hindered(), Doubts: r.paths.doubts(r.now),
+		Proved: !r.member() && r.proved(), Probes: true, Unhindered: !r.hindered(), Doubts: r.paths.doubts(r.now),
 	}
 	if first, _, lacks := r.holeFrom(r.keep()); lacks {
 		m.LacksOld = first <= m.Checkpoint
@@ -172,7 +172,7 @@ func (r *Replica) onBeat(from int, m *Beat) {
 	r.checkUnused(m.Head.View)
 	r.compareDigest(from, m)
 	r.onAck(from, m.View, m.Boot, m.Acked)
-	if from != r.cfg.primaryOf(m.View) || m.View < r.meta.View || r.cfg.StandIn {
+	if from != r.cfg.primaryOf(m.View) || m.View < r.meta.View {
 		return
 	}
 	switch {

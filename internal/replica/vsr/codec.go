@@ -182,7 +182,7 @@ func (m *Beat) fields(c *codec) {
 	number(c, &m.Note.LinkQueue)
 	number(c, &m.Note.Applying)
 	if c.version >= 7 {
-		c.flags(&m.Probes, &m.Unhindered, &m.StandIn)
+		c.flags(&m.Probes, &m.Unhindered)
 		number(c, &m.Doubts)
 	}
 }

@@ -50,7 +50,7 @@ func newerSamples() []Message {
 
 // samplesOf7 have what version 7 adds.
 func samplesOf7() []Message {
-	return []Message{&Beat{Boot: 1, Probes: true, Doubts: 5}, &Beat{Boot: 1, Unhindered: true}, &Probe{Padding: []byte{0, 0}}, &Beat{Boot: 1, StandIn: true}}
+	return []Message{&Beat{Boot: 1, Probes: true, Doubts: 5}, &Beat{Boot: 1, Unhindered: true}, &Probe{Padding: []byte{0, 0}}}
 }
 
 func flat(m Message) []byte { return bytes.Join(Encode(m, MessageVersion), nil) }

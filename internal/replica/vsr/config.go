@@ -53,10 +53,6 @@ type Config struct {
 	Unchecked func() int64
 	// Copied, if set, reports whether the disk is a copy that may lack what the replica has acknowledged.
 	Copied func() bool
-	// StandIn makes a replica that only beats and votes, for one whose disk is too slow to open. Its own disk must be blank.
-	StandIn bool
-	// SlowDisk, if set, reports whether the disk has proved very slow. See slowdisk.go for both.
-	SlowDisk func() bool
 	// Deadline, if set, returns the time on the scale of Header.Clock after which an entry should not be
 	// committed, or 0. Clock then gives the present one.
 	Deadline func(e *Entry) uint64

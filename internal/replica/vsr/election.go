@@ -30,7 +30,7 @@ type election struct {
 // able reports whether the replica could lead without delay.
 func (r *Replica) able() bool {
 	return r.now >= max(r.election.shyUntil, r.asideUntil) && !r.diskStalled() && !r.keepsUnreadable() && !r.transfer.active &&
-		!r.replaying() && !r.outreached()
+		!r.applier.loading && r.applier.started >= r.log.base.Op && !r.outreached()
 }
 
 // electorate returns how many replicas, this one included, are members that
@@ -209,10 +209,7 @@ func (r *Replica) campaign() {
 	candidate := r.cfg.primaryOf(r.meta.View)
 	vote := &Vote{
 		View: r.meta.View, Boot: r.boot, Candidate: e.invite.Boots[candidate],
-		Whole: r.countsAsWhole(), Head: r.log.head().Stamp(), Roster: r.logRoster(),
-	}
-	if e.invite.Cold { // an ordinary election counts no damaged disks, so it must see every log
-		vote.Head = r.offeredHead()
+		Whole: r.countsAsWhole() && r.viewSaved(), Head: r.offeredHead(), Roster: r.logRoster(),
 	}
 	if e.invite.Inquires {
 		vote.Vouched = r.testimony()

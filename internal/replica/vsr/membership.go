@@ -46,7 +46,7 @@ func (r *Replica) ColdOpening() Op {
 
 // countsAsWhole reports whether a cold start may rely on this disk. A copy may lack what the replica has acknowledged, as a damaged disk may.
 func (r *Replica) countsAsWhole() bool {
-	return r.meta.Whole && !r.withholdsLog() && (r.member() || r.cfg.Copied == nil || !r.cfg.Copied())
+	return r.meta.Whole && (r.member() || r.cfg.Copied == nil || !r.cfg.Copied())
 }
 
 // Serving reports whether the replica may answer from its applied state.

@@ -44,7 +44,6 @@ type Beat struct {
 	Asks        bool // a barrier waits for the answers to this beat; earlier versions ignore that
 	Saving      bool // View has yet to reach its disk; earlier versions ignore that
 	Proved      bool // it has yet to rejoin, but its log links to View's primary and has no hole; earlier versions ignore that
-	StandIn     bool // it only votes, for a replica whose disk is too slow to open
 	// Its log has a hole at or before Checkpoint, or after it. Earlier versions say neither.
 	LacksOld, LacksNew bool
 

@@ -146,9 +146,6 @@ func (r *Replica) Step(from int, m Message) {
 	if m.Channel() == ChannelLog {
 		r.paths.deliver(from, r.now)
 	}
-	if r.cfg.StandIn && !heededByStandIn(m) {
-		return
-	}
 	switch m := m.(type) {
 	case *Probe:
 		return // the next tick judges it

@@ -126,11 +126,8 @@ func (r *Replica) Status() Status {
 // stallReason says what a replica without a primary is waiting for.
 func (r *Replica) stallReason() (reason string, absent []int) {
 	members := 0
-	var slow []int
 	for i := range r.cfg.Replicas {
 		switch self := i == r.cfg.Index; {
-		case r.live(i) && r.peers[i].StandIn && !r.absent(i):
-			slow = append(slow, i)
 		case self && r.member() || r.live(i) && r.peers[i].Member:
 			members++
 		case !self && !r.live(i) && !r.absent(i):
@@ -142,8 +139,6 @@ func (r *Replica) stallReason() (reason string, absent []int) {
 		return "choosing a primary", nil
 	case damaged >= r.cfg.quorum() && r.cfg.Lineup > 0 && r.log.head().Op > 0 && r.meta.View == r.cfg.Lineup.FirstView():
 		return fmt.Sprintf("%d of %d new replicas have yet to copy the whole log from the replicas that they take over from", damaged, r.cfg.Replicas), absent
-	case damaged >= r.cfg.quorum() && damaged-len(slow) < r.cfg.quorum():
-		return "waiting for the very slow disks of replicas " + listed(slow) + ", since the others may lack acknowledged writes", absent
 	case damaged >= r.cfg.quorum():
 		return fmt.Sprintf("%d of %d disks are empty or damaged, so acknowledged writes may be lost; "+
 			"the cluster will not start by itself", damaged, r.cfg.Replicas), absent

@@ -13,9 +13,9 @@ type retrier struct {
 	busy bool
 }
 
-// keepsUnreadable reports whether the disk must stay as it is, since a change would make its provisional damage final. A stand-in cannot reach it at all.
+// keepsUnreadable reports whether the disk must stay as it is, since a change would make its provisional damage final.
 func (r *Replica) keepsUnreadable() bool {
-	return r.cfg.StandIn || r.disk.Provisional() && r.count(r.canBeReliedOn) < r.cfg.quorum()
+	return r.disk.Provisional() && r.count(r.canBeReliedOn) < r.cfg.quorum()
 }
 
 // votesUnsaved reports whether the replica answers its invitation though the view is not on its disk. Waiting could be for ever,
@@ -24,10 +24,10 @@ func (r *Replica) votesUnsaved() bool {
 	return r.election.invite.Cold && r.mode == waiting && r.keepsUnreadable()
 }
 
-// offeredHead returns the entry that a candidate's log must reach to have this replica's vote in a cold start.
-// One that withholds its log insists only on what it knows to be committed, and counts as damaged.
+// offeredHead returns the entry that a candidate's log must reach to have this replica's vote.
+// A replica that cannot save a view cannot lead, so it insists only on what it knows to be committed.
 func (r *Replica) offeredHead() Stamp {
-	if r.withholdsLog() {
+	if r.keepsUnreadable() {
 		return r.log.header(r.commit).Stamp()
 	}
 	return r.log.head().Stamp()

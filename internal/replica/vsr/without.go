@@ -75,10 +75,8 @@ func (r *Replica) bootOf(i int) uint64 {
 	return r.peers[i].Boot
 }
 
-// inTouch reports whether this replica and another hear each other. A stand-in does not count, since no operator can give it leave.
-func (r *Replica) inTouch(i int) bool {
-	return r.live(i) && r.peers[i].Hears&(1<<r.cfg.Index) != 0 && !r.peers[i].StandIn
-}
+// inTouch reports whether this replica and another hear each other.
+func (r *Replica) inTouch(i int) bool { return r.live(i) && r.peers[i].Hears&(1<<r.cfg.Index) != 0 }
 
 // mayLeaveOut reports whether the operator's leave names a replica as absent, and still holds.
 func (r *Replica) mayLeaveOut(absent int) bool {

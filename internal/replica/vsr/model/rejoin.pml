@@ -48,11 +48,8 @@
 #define UNCHECKED 0   /* whether a replica may start, rejoin and vote with a damaged committed entry that it has yet to check */
 #endif
 #ifndef UNREADABLE
-#define UNREADABLE 0  /* 1: any number of replicas may start with disks that are unreadable or too slow for a while, and no disk
+#define UNREADABLE 0  /* 1: any number of replicas may start with disks that are unreadable for a while, and no disk
                          has another fault. 2: beside empty and old disks, such a disk is bad for that run. See vsr/unreadable.go */
-#endif
-#ifndef SLOW
-#define SLOW 0        /* whether a replica that replays its log slowly may withhold it from a cold start: see vsr/slowdisk.go */
 #endif
 #ifndef FENCE
 #define FENCE 0       /* 1: a primary may fence the last replica, and then excuse it. 2: it begins with that done.
@@ -79,8 +76,6 @@
 #define GIVE_UP_AT_ONCE         31
 #define UNREADABLE_BUT_WHOLE    32
 #define UNREADABLE_IS_NOT_BAD   33
-#define WITHHOLD_BUT_WHOLE      34
-#define WITHHOLD_IN_ANY_ELECTION 35
 #define ANY_RUN_IS_A_MEMBER     20
 #define ANY_FOLDER_IS_WHOLE     21
 #define BEGIN_AGAIN             22
@@ -118,11 +113,9 @@ byte emptied, aged;
 /* One with a damaged entry is bad until its replica has checked its log and mended that, though it may have rejoined long before. */
 byte unchecked;               /* bit r */
 byte damaged[N];              /* the entry, or 0 */
-/* One whose log was withheld from a cold start is bad until its replica follows that view or a later one, or restarts. */
-byte withheld;
 byte restarts;
 
-/* A replica with provisional damage changes nothing on its disk, which still holds these. So does one that has yet to open its disk. */
+/* A replica with provisional damage changes nothing on its disk, which still holds these. */
 byte provisional;             /* bit r */
 #if UNREADABLE
 byte hiddenView[N], hiddenHead[N];
@@ -187,7 +180,7 @@ inline stepDown(r) {
 inline join(r) {
 	withDeadlines(joinedBy[r] = (member[r] && !leading[r] -> joinedBy[r] : since[head[r] * N + r]));
 	member[r] = true; whole[r] = true;
-	emptied = emptied & ~bitOf(r); aged = aged & ~bitOf(r); withheld = withheld & ~bitOf(r);
+	emptied = emptied & ~bitOf(r); aged = aged & ~bitOf(r);
 	withFences(stayOld(r));
 	unchecked = (MISTAKE == WHOLE_BEFORE_THE_CHECK -> unchecked & ~bitOf(r) : unchecked)
 }
@@ -424,15 +417,7 @@ inline answer() {
 	   (invitedRun[c * N + i] == boot[i] || MISTAKE == INVITE_ANY_RUN) &&
 	   (invitedCold[c] || member[i] || MISTAKE == VOTE_BEFORE_REJOINING) &&
 	   heedsExcuse(i) && (!(provisional & bitOf(i)) || mayVoteUnsaved(c)) ->
-		d_step { withDeadlines(disown(i)); stepDown(i); vote(i); invitedRun[c * N + i] = boot[i] };
-#if SLOW
-		members(emptied | aged | provisional | withheld | bitOf(i));
-		if
-		:: (invitedCold[c] || MISTAKE == WITHHOLD_IN_ANY_ELECTION) && voteHead[c * N + i] != NONE && (count < QUORUM || aged == 0) ->
-			withheld = withheld | bitOf(i); voteHead[c * N + i] = 0; voteWhole[c * N + i] = whole[i] && MISTAKE == WITHHOLD_BUT_WHOLE
-		:: skip
-		fi
-#endif
+		d_step { withDeadlines(disown(i)); stepDown(i); vote(i); invitedRun[c * N + i] = boot[i] }
 	:: else
 	fi
 }
@@ -440,7 +425,7 @@ inline answer() {
 /* Replica i starts again: on its own disk, an empty one, or an old copy. A minority of
    disks may be bad in any way. More may be, if all of those are empty. */
 inline restart() {
-	restarts++; withheld = withheld & ~bitOf(i);
+	restarts++;
 	withDeadlines(vouched[i] = 0; joinedBy[i] = 0);
 	stepDown(i);
 	if
@@ -456,7 +441,7 @@ inline restart() {
 	:: hide()
 	fi;
 #else
-	members(emptied | aged | unchecked | withheld | (MISTAKE == UNREADABLE_IS_NOT_BAD -> 0 : provisional) | bitOf(i));
+	members(emptied | aged | unchecked | (MISTAKE == UNREADABLE_IS_NOT_BAD -> 0 : provisional) | bitOf(i));
 	if
 	:: skip
 #if UNREADABLE
