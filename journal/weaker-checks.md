@@ -1,4 +1,71 @@
-# Promises and checks that are weaker than in 0.5.0
+# Promises and checks that became weaker
+
+## From 0.6.0 to 0.7.0
+
+This is an independent review, by a model that wrote none of the changes from `9cc0fc74` to `dd3c9628`. It wrote the one repair that is named below, and nobody else has reviewed that.
+
+**Read:** the changes to `guarantees.md` and to the known issues, each hunk that changes a check of the simulator or a line of `rejoin.pml`, and most tests that lost an assertion.
+
+**Not read:** `fences.pml`, the tests that moved with the commands, the broker's expectations that now depend on the format, and most new tests. The three seeds were not replayed.
+
+### Promises
+
+| weaker than in 0.6.0 | verdict |
+|---|---|
+| A very slow disk counted among P9's bad disks. | **It lost acknowledged writes,** with one old disk of three. [Removed](bugs/slow-disk-kept-the-cluster-down.md), and P9 is whole again. |
+| A disk with read errors votes unsaved, and withholds what it does not know to be committed. | Sound within P9: it needs a real error, and counts as damaged. Beyond P9, what could be read of its log no longer counts. |
+| Progress needs paths that carry full-size packets. | Not weaker. 0.6.0 needed them too. |
+
+### The simulator
+
+| change | verdict |
+|---|---|
+| `mayVoteUnsaved` | Narrow, now that it takes no stand-in. Only such a vote may offer less than its log. Three planted bugs were run, and caught. |
+| Seed 780023453: a wholly unreadable disk is replaced. | As strict. That disk already counted as bad, and passing errors are left out. |
+| Seed 780054315: more revocations are noted. | As strict. The restored log must hold the very command. |
+| Seed 780059910: a subscriber's 10 s stand still. | Narrow. It does not apply if an MQTT position is the oldest, and it did fail the stalls below. |
+| `fenced` moved from a sweep to a story. | As strict. The story passed with 40 random streams. |
+| The story of dips has shallower dips, and a measured limit. | A guard against one planted bug, and no bound. It hides no regression that five runs could show: see the next table. |
+
+| handovers in a minute of dips to | `9cc0fc74` | `dd3c9628` |
+|---|---|---|
+| 40% of the speed | 0, 3, 2, 3, 3 | 4, 4, 1, 0, 3 |
+| a quarter | 2, 1, 2, 4, 5 | 3, 5, 5, 3, 3 |
+| an eighth | 5, 4, 5, 5, 6 | 6, 4, 6, 5, 6 |
+
+### Stories that depend on the random stream
+
+Each ran with 40 streams, at both commits. No story was changed.
+
+| story | failures, then and now | cause |
+|---|---|---|
+| `TestTwoStalls...`, `TestSmallWritesKeep...` | 11 and 16, at both | The story. It needs one replica to win twice. Without that line all 40 pass. |
+| `TestBatchesThatWereReadBeforeASplit...` | 10, at both | The story. With a drawn keep-alive of 100 ms, its busy reader does not read as far as the split. It misses no record. |
+| `TestAQoS2SubscriberGetsItsRecordsOnce...` | new, 14 | In 11 the subscriber did not have to wait. Three waited too long, which led to [a fault of the product](bugs/qos2-gateway-keeps-a-disk-full.md). |
+| `TestALongFailureTimeout...`, `TestAClusterWithoutAPrimary...` | none | Their reported failures were not reproduced. |
+
+### Expected failures that became limits
+
+Most lie in a stock client, or come of two runs that look alike. These are choices, which a program could avoid at a price:
+
+| limit | what would avoid it |
+|---|---|
+| An edge that crashes forgets two seconds of handshakes, so `retire` can shut out a client. The test now saves before it restarts, and so checks no such bound. | A sync before the first handshake of each old certificate is served. |
+| A full store cannot be freed by a shorter `--keep`. | An object that holds room for one catalog. |
+| A Kafka partition that never had a record is told of another's loss. Its test now requires that error. | Remembering losses by share. |
+| After a change of authority, a standby needs a newer copy of the folder. | Carrying the key in an encrypted backup. |
+
+None of them loses a record.
+
+### Other tests
+
+- **Backups:** as strict for one writer. With rivals, only the times that a writer has reported count. A missing copy of the catalog need not be named, but must change no time.
+- **Kafka groups:** a repeat now counts only in the member that started after the commit. That is what at least once promises.
+- **The broker's property test** allows a needless `truncated` only in formats that it did not run before, and only for a topic with released records.
+- **Edges:** two tests went with the rule of doubt. The stories of lossy paths turn off random faults of UDP, so they do not cover both at once.
+- **Older programs:** their tests went with the code that served them. The ledger's tests moved.
+
+## From 0.5.0 to 0.6.0
 
 A model that wrote none of the changes reviewed them, from `d6833629` (0.5.0) to `7ddfc218`. It ran only the test of returning MQTT filters.
 
@@ -6,7 +73,7 @@ A model that wrote none of the changes reviewed them, from `d6833629` (0.5.0) to
 
 **Not read:** most new test files and product code, golden data, and most earlier arguments in the journal. No seed was replayed, and no planted bug was run.
 
-## Promises
+### Promises
 
 | weaker than in 0.5.0 | verdict |
 |---|---|
@@ -16,7 +83,7 @@ A model that wrote none of the changes reviewed them, from `d6833629` (0.5.0) to
 | kafka-python before 2.2 is not told of a loss if it can read several partitions. Nor is a later one with both `api_version` and `client_id`. | A regression, and a known issue. The error made it drop records. |
 | A reader that began in format 4 can be stopped at a loss that it had accepted. | Passing checks became expected failures. In return it passes no later loss untold. |
 
-## Checks
+### Checks
 
 | weaker than in 0.5.0 | verdict |
 |---|---|
@@ -30,7 +97,7 @@ A model that wrote none of the changes reviewed them, from `d6833629` (0.5.0) to
 | `finishRestore` passes `--without-names`. | Its callers cannot notice a needless refusal. |
 | Tests of serving in format 4 are gone. | That format is no longer served. |
 
-## Tests replaced since `44b6f031`
+### Tests replaced since `44b6f031`
 
 - **As strict or stricter:** suspensions, handshakes of a large fleet, `export`, `backup verify`, and kafka-go at a loss.
 - **Ousted MQTT connections:** the old test forbade an open, which the cluster now refuses in format 6. Two tests cover the two halves.
@@ -38,7 +105,7 @@ A model that wrote none of the changes reviewed them, from `d6833629` (0.5.0) to
 - **kafka-python:** the test that no records come beside the error went with that rule, which had failed. The test with real interpreters skips unless `HARROWGATE_KAFKA_PYTHONS` is set. The project's own peer missed that failure, so CI now sets it, with four releases from conda-forge.
 - **`--exec`:** one test went with the fix that was undone. The bug keeps an expected failure.
 
-## Arguments since `44b6f031` that nothing more can be done
+### Arguments since `44b6f031` that nothing more can be done
 
 - **[Blind salvages](bugs/a-second-salvage-lowered-commit-numbers.md):** it holds for the command, with numbers of 53 bits. A later repair is left to try.
 - **[kafka-python](bugs/kafka-python-dropped-records-beside-an-error.md):** it holds for a fetch from several partitions, if the account of that client is right. Its source was not read.
@@ -48,7 +115,7 @@ A model that wrote none of the changes reviewed them, from `d6833629` (0.5.0) to
 
 All of these are recorded as open.
 
-## The eighteen planted bugs
+### The eighteen planted bugs
 
 This section is by the model that mended them. They had moved because only a rare seed caught each, and such a catch is lost whenever the draws shift.
 The first 150 seeds caught four of the 17 that were tried. Each of the 18 now has a story that fails with the bug and passes without it.
