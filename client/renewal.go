@@ -45,6 +45,7 @@ type renewer struct {
 	datedAt     time.Time       // when that was last learned, or the credential was read
 	retryAt     time.Time
 	failures    int
+	warned      bool // of these failures
 	unconfirmed bool // the signer has yet to record that the last renewal is in use
 	err         error
 }
@@ -152,8 +153,9 @@ func (r *renewer) attempt(ctx context.Context, route *renewalRoute, store creden
 		close(r.running)
 		r.running, r.err = nil, err
 		if r.failures++; err == nil {
-			r.failures = 0
-		} else if r.failures == 1 && r.untilDue() <= 0 && r.own.ValidAt(time.Now().Add(r.skew)) {
+			r.failures, r.warned = 0, false
+		} else if !r.warned && r.untilDue() <= 0 && r.own.ValidAt(time.Now().Add(r.skew)) {
+			r.warned = true
 			slog.Warn("harrowgate: the certificate is due for renewal, and that has failed", "credential", r.own.Name, "expires", r.own.Current().Expires, "error", err)
 		}
 		// A sixth of the life is left at the first try, so this allows at least ten more.

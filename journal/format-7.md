@@ -16,3 +16,5 @@
 A replica of 0.6.0 still serves a log of format 5, so today's edge treats such a replica as not serving.
 
 **What went wrong.** A cluster of 0.5.0 now stops for its upgrade, which makes its clock jump. An outbox of 0.4.0 with a deadline ten days ahead was then refused, as the test of that outbox showed. The allowance for the upgrade's own jump now covers a log that goes from format 5 to 7.
+
+An independent test, by a model, then left one replica of a standby on 0.6.0. `promote` asked only each group's furthest replica whether it could read the backup, so it started the old one on a log of format 7. That one exited, and the cold start waited for it. `promote` now asks all of them.

@@ -59,6 +59,19 @@ func (c *cluster) upgradeWithAStop() {
 func TestAReleasesBackupAndStandbyStopLoudlyAtTheSwitchAndLoseNothing(t *testing.T) {
 	west, copied, stored := buildRelease(t, releases.Format6).leaveStandbyBehind(t)
 	west.commandFails(argv("promote --rehearsal"), "nothing was promoted", "upgrade")
+	last := west.Replicas[len(west.Replicas)-1]
+	for _, r := range west.Replicas[:len(west.Replicas)-1] {
+		r.Command[0] = localtest.Binary(t)
+		west.must(r.Kill(), r.Start())
+	}
+	west.must(last.Kill())
+	west.awaitStandby(copied)
+	west.must(last.Start())
+	west.eventually("the old replica has stopped copying again", func() error {
+		said, _ := west.tryCommand("standby", "status")
+		return mentions(said, listOf("so upgrade it"))
+	})
+	west.commandFails(argv("promote --rehearsal"), "nothing was promoted", "on replica-2")
 	west.restartAsToday()
 	west.awaitStandby(copied)
 	west.command(argv("promote --rehearsal"))

@@ -103,6 +103,23 @@ func TestStatusWarnsOfAFileThatAReplicaCannotSave(t *testing.T) {
 	})
 }
 
+// Checks of the date fail long before renewal is due, and must not use up the one warning.
+func TestAProgramIsWarnedThatItsCredentialCannotBeRenewed(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	_, file := c.issueByCommand("reader --role consumer --lifetime 30s")
+	_, other := c.issueByCommand("other --role consumer")
+	said, err := os.Create(filepath.Join(t.TempDir(), "said"))
+	c.must(err)
+	c.store("first", 1)
+	reader := exec.CommandContext(t.Context(), localtest.Binary(t), "consume", "t", "--follow", "--credential", file, "--edges", c.Gateways()[0])
+	reader.Stdout, reader.Stderr = said, said
+	c.must(reader.Start(), said.Close())
+	t.Cleanup(func() { _ = reader.Wait() })
+	c.awaitText(said.Name(), "first0")
+	c.must(os.Rename(other, file)) // root can write to any folder, but a renewal leaves another credential alone
+	c.awaitText(said.Name(), "due for renewal")
+}
+
 // Containers are often given one file, and a mount point cannot be renamed over.
 func TestACredentialThatIsMountedAsOneFileIsRenewed(t *testing.T) {
 	if exec.CommandContext(t.Context(), "unshare", "-rm", "true").Run() != nil {

@@ -52,6 +52,7 @@ class Renewer:
         self._skew = 0.0  # The cluster's date less this machine's.
         self._dated_at = self._look_at = self._retry_at = real_time()
         self._failures = 0
+        self._warned = False  # Of these failures.
         self._unconfirmed = False  # The signer has yet to record that the last renewal is in use.
         self._thread: threading.Thread | None = None
         self._outdated, self._outdated_at = b"", float("-inf")  # See meet.
@@ -115,10 +116,11 @@ class Renewer:
     def _attempt(self) -> None:
         try:
             self._renew()
-            self._failures = 0
+            self._failures, self._warned = 0, False
         except (OSError, ValueError, LookupError, subprocess.SubprocessError) as error:
             self._failures += 1
-            if self._failures == 1 and self._until_due() <= 0 and time.time() < self.context.own.end:
+            if not self._warned and self._until_due() <= 0 and time.time() < self.context.own.end:
+                self._warned = True
                 logging.getLogger("harrowgate").warning("%s is not renewed: %s", self.context.path, error)
         pause = min(2 ** min(self._failures, 12), self._life() / 60, _LONGEST_PAUSE)
         self._retry_at = real_time() + random.uniform(pause / 2, pause)

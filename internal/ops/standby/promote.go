@@ -151,7 +151,9 @@ func (c *Cluster) decide(ctx context.Context, parent config.Cluster, replace boo
 		var err error
 		if leaders[group], err = c.furthest(group); err == nil {
 			facts[group].Names, err = past.ParseNames(leaders[group].Names)
-			err = cmp.Or(leaders[group].checkVersion(), err)
+		}
+		for _, n := range those(c.replicasOf(group), waiting) { // any of them would be started on a log that it cannot read
+			err = cmp.Or(n.checkVersion(), err)
 		}
 		if err != nil {
 			return fmt.Errorf("nothing was promoted: %w", err)
@@ -186,7 +188,7 @@ func (c *Cluster) decide(ctx context.Context, parent config.Cluster, replace boo
 // checkVersion fails if a replica has stopped at entries of the backup that only a later release can read.
 func (n *Node) checkVersion() error {
 	if strings.Contains(n.Trouble, "so upgrade it") {
-		return fmt.Errorf("the backup has later writes, which the release on %s cannot read; upgrade the standby's nodes, and run this again", n.Name)
+		return fmt.Errorf("the backup has later writes, which the release on %s cannot read; upgrade it or stop it, and run this again", n.Name)
 	}
 	return nil
 }

@@ -103,7 +103,7 @@ func (t *Table) noneOfSender(call Call) string {
 		reason += ", and since it is cancelled will send none that this credential may cancel"
 	}
 	if others := t.senders(call); others != "" {
-		reason += "; this has not touched the command of " + others
+		reason += "; this has not touched the command of " + others + ". An equal send shares that command, so cancel it under that sender's name"
 	}
 	return reason
 }
