@@ -319,8 +319,9 @@ func (s *stream) arriving() {
 	c := s.consumer
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if s.current() {
-		c.merge.Core(s.group).Arriving(c.now(), s.track)
+	if s.current() && c.merge.Core(s.group).Arriving(c.now(), s.track) {
+		c.drive()
+		c.changed.broadcast()
 	}
 }
 

@@ -58,7 +58,7 @@ With 30% loss between every edge and the primary, it gave way, and the p99 was 5
 
 In two overloads of 25 s no edge dismissed anybody, though writes waited as long: one with disks of 0.5 MB/s, and one with 8 Mbit/s into each replica.
 
-Loss between an edge and its gateways needed no change, since clients judge that by their own answers. With 30 to 60% either way, or large packets lost, the p99 of writes stayed under 1 s in 39 of 42 periods.
+Consumers [needed a rule of their own](bugs/consumer-stayed-at-a-lossy-edge.md) for loss between an edge and its clients. Writers needed no change, since clients judge that by their own answers. With 30 to 60% either way, or large packets lost, the p99 of writes stayed under 1 s in 39 of 42 periods.
 **In the others it reached 5.7 s, and one write waited 11 s,** against at most 4.1 s with a clean cut. A client allows a window of over 8 KiB up to 6.5 s of silence, which is the likely cause. The edge cannot tell such loss from a cellular link's.
 
 I then let the client shorten that allowance by the speed of its last upload. With 40% loss both ways, the longest wait was 8.0 s against 13.8 s, in one run each, and the worst p99 about 1 s in both.

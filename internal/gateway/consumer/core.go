@@ -54,6 +54,7 @@ func missed(sure bool) error {
 var (
 	ErrSilent  = errors.New("no answer in time")
 	ErrSlow    = errors.New("other edges are much faster")
+	ErrTrickle = errors.New("its answers arrive too slowly")
 	ErrIdle    = errors.New("one connection is enough")
 	ErrCutOff  = errors.New("it is cut off from the cluster")
 	ErrRefused = errors.New("the cluster cannot show that its records are current, or is too busy")
@@ -191,7 +192,8 @@ func (c *Core) Receive(now time.Duration, track int, frame wire.Frame) {
 }
 
 // Arriving reports that a track's present connection has brought part of a frame.
-func (c *Core) Arriving(now time.Duration, track int) { c.track(track).arriving(now) }
+// The host need call Poll after it only if it returns true.
+func (c *Core) Arriving(now time.Duration, track int) bool { return c.track(track).arriving(now) }
 
 // Closed reports that a track's present connection has ended, or could not be made.
 func (c *Core) Closed(now time.Duration, track int) { c.track(track).closed(now) }

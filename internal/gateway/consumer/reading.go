@@ -16,7 +16,8 @@ const (
 	// staleAfter is how long a batch may wait to be taken and still say that it has caught up.
 	staleAfter = 500 * time.Millisecond
 	// After briskStreak answers with records, each within briskGap of the last, a fetch
-	// waits only that long, and an edge that is briskPatience later still is left.
+	// waits only that long, and an edge that is briskPatience later still is left. Only an empty
+	// answer ends that: a late one more likely means a lost packet than a quiet log.
 	briskStreak   = 8
 	briskGap      = 250 * time.Millisecond
 	briskPatience = 750 * time.Millisecond
@@ -206,8 +207,11 @@ func (l *track) accept(m *wire.Delivery, frame wire.Frame) {
 		l.since = 0 // times never fall
 	}
 	l.streak++
-	if m.Count == 0 || l.now-l.answered > briskGap {
+	if m.Count == 0 || l.now-l.answered > briskGap && l.streak <= briskStreak {
 		l.streak = 0
+	}
+	if m.CaughtUp {
+		l.trickle.clear()
 	}
 	more := m.More() && !void && !l.sealed
 	m.Through = max(l.at.After, m.Through)

@@ -48,6 +48,7 @@ type track struct {
 	heard              time.Duration
 	resume             time.Duration // nothing is sent or dialled before then
 	lastID             uint64
+	trickle            trickle
 
 	// In a row:
 	failures, refusals, timeouts int
@@ -75,6 +76,10 @@ func (l *track) poll(now time.Duration) (effects Effects, deadline time.Duration
 	if l.connected && now >= l.answerDue() {
 		l.timeOut()
 	}
+	if now >= l.trickleDue() {
+		l.trickle.move(now, l.config.Edges)
+		l.hangUp(ErrTrickle)
+	}
 	switch {
 	case now < l.resume:
 	case !l.connected && (len(l.operations) > 0 || l.wantsRecords() || l.suspects):
@@ -85,7 +90,7 @@ func (l *track) poll(now time.Duration) (effects Effects, deadline time.Duration
 		l.sendOperation()
 		l.sendFetch()
 	}
-	deadline = l.answerDue()
+	deadline = min(l.answerDue(), l.trickleDue())
 	if now < l.resume && l.busy() {
 		deadline = min(deadline, l.resume)
 	}
@@ -150,6 +155,7 @@ func (l *track) newID() uint64 {
 // receive takes a frame of the present connection.
 func (l *track) receive(now time.Duration, frame wire.Frame) {
 	l.now, l.heard = now, now
+	l.trickle.end(now, len(frame))
 	var err error
 	switch frame.Type() {
 	case wire.TypeGreeting:
@@ -183,11 +189,13 @@ func (l *track) receive(now time.Duration, frame wire.Frame) {
 }
 
 // arriving puts off the timeouts, which count silence: a large answer may take any time on a slow link.
-func (l *track) arriving(now time.Duration) {
+// It reports whether a deadline for the whole answer has begun to run.
+func (l *track) arriving(now time.Duration) bool {
 	l.awaited = max(l.awaited, now)
 	if op := l.sentOperation(); op != nil {
 		op.sentAt = now // its answer lies behind that frame
 	}
+	return l.trickle.begin(now) && l.trickleDue() != Never
 }
 
 func (l *track) greet(body []byte) error {
@@ -249,6 +257,7 @@ func (l *track) forgetConnection() {
 	}
 	l.connected, l.greeted, l.expected, l.refusals, l.atEnd, l.streak = false, false, 0, 0, false, 0
 	l.waitReason, l.sealed, l.stranger = "", false, nil
+	l.trickle.clear()
 }
 
 func (l *track) pause() {
