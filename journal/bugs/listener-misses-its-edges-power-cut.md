@@ -11,3 +11,6 @@
 **Tests.** `TestAListenerByUDPHearsACommandAfterEveryEdgeHasCrashed` in `test`, and `TestARecallEndsAConnectionThatOnlyTheClientStillHas` in `internal/edge/recall`.
 
 **What remains.** No edge can reach a gateway whose address has changed, or one whose edges all stay down or lose their folders. `TestAListenerThatNoEdgeRecallsHearsACommandAfterItsNextCheck` holds that to ten minutes.
+
+**Open: behind a NAT.** An independent test, by a model, put listeners behind Linux's masquerade, left them idle for 630 s, and cut the edges' power for 2 s. Commands by TCP waited 58 and 83 s, against 0.27 s without the NAT. By UDP none was heard in 150 s.
+The likely cause is that connection tracking takes a SYN from the server's side for invalid; no packets were captured. Most cellular gateways are behind a NAT, so this is the case that matters, and it needs a packet that a NAT passes.
