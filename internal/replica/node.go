@@ -84,6 +84,9 @@ type Config struct {
 	// for the log. Further batches are answered without it. 16 MiB.
 	EdgeQueueBytes int
 
+	// Postponement says when a checkpoint waits.
+	Postponement Postponement
+
 	// Preferred, if set, is the replica that should lead while nothing speaks against it.
 	Preferred *int
 
@@ -106,6 +109,7 @@ func (c Config) withDefaults() Config {
 	c.Format = cmp.Or(c.Format, wire.LatestFormat)
 	c.SwitchAfter = cmp.Or(c.SwitchAfter, 5*time.Second)
 	c.EdgeQueueBytes = cmp.Or(c.EdgeQueueBytes, 16<<20)
+	c.Postponement = c.Postponement.withDefaults()
 	if c.TableMemory == nil {
 		c.TableMemory = func() int64 { return 0 }
 	}
@@ -171,6 +175,7 @@ func New(config Config, host Host, disk Disk, found vsr.Recovered) *Node {
 	n.config.Unchecked, n.checker.began = disk.Unchecked, host.Now()
 	n.config.ColdSkip, n.config.ColdView = n.coldSkip, n.coldView
 	n.config.Deadline, n.config.Clock = broker.Deadline, n.deadlineClock
+	n.config.CheckpointWaits = n.checkpointWaits
 	n.health = health.New(health.Config{
 		Index: config.Index, Replicas: config.Replicas, Preferred: config.Preferred, LeastRate: cmp.Or(config.ChunkBytes, vsr.MaxChunkBytes) / 2,
 		Forbearance: config.Forbearance(),

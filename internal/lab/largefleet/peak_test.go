@@ -60,13 +60,16 @@ func BenchmarkPeak(b *testing.B) {
 		b.Fatal(err)
 	}
 	took, after := time.Since(start), g.spending(primary)
-	if err := errors.Join(profiling.Wait(), distinctCommits(all[:]), g.allApplied()); err != nil {
+	if err := profiling.Wait(); err != nil {
+		b.Fatal(err)
+	}
+	if *restart { // at once, since a primary that is calm writes a checkpoint
+		b.ReportMetric(g.restart().Seconds(), "restart-s")
+	}
+	if err := errors.Join(distinctCommits(all[:]), g.allApplied()); err != nil {
 		b.Fatal(err)
 	}
 	reportPeak(b, all[:], took, before, after)
-	if *restart {
-		b.ReportMetric(g.restart().Seconds(), "restart-s")
-	}
 }
 
 // A peakLink sends batches on a schedule, whether or not earlier ones have been answered.

@@ -134,7 +134,7 @@ func (m *machine) runNode(disk *store.Store, found vsr.Recovered) {
 		},
 	}
 	config.Index, config.Replicas, config.Lineup, config.Group = m.index, m.size(), m.lineupNumber(), m.group()
-	config.Growth, config.TableMemory = p.Growth, p.memoryOf(m.index)
+	config.Growth, config.TableMemory, config.Postponement = p.Growth, p.memoryOf(m.index), p.Postponement
 	if m.miscounts {
 		config.Replicas = otherSize(p.Replicas)
 	}
@@ -399,5 +399,6 @@ func (m *machine) tally() {
 	w.count("hole repaired", s.Repairs)
 	w.count("damage repaired", s.DamageRepairs)
 	w.count("checkpoint written", s.Checkpoints)
+	w.count("checkpoint postponed", s.Postponed)
 	w.count("batch answered without the log", s.Work.Shed)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -27,6 +28,8 @@ type plan struct {
 	DiskBudget  int64
 	EntryBytes  int
 	BatchBytes  int // if it is 0, each edge draws its own
+
+	Postponement replica.Postponement // see postpone.go
 
 	// Memory, if set, is what each replica has for its tables, and Growth says which limits grow: see growth.go.
 	Memory []int64

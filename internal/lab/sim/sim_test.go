@@ -35,7 +35,7 @@ func TestSeeds(t *testing.T) {
 	rare := []string{
 		"cold start", "leave to start without a replica", "candidacy lost", "primary resigned", "handover", "rejoin", "log truncated", "wrong size refused",
 		"primary gave way", "late entry asked for", "entry sent through another backup",
-		"checkpoint transferred", "hole repaired", "damage repaired", "two bad disks at once", "read errors on every replica", "retention moved the floor",
+		"checkpoint transferred", "checkpoint postponed", "hole repaired", "damage repaired", "two bad disks at once", "read errors on every replica", "retention moved the floor",
 		"batch answered without the log", "edge: batch resubmitted", "edge: registration queued",
 		"client: save undone", "client: tried another edge", "datagram: taken", "datagram: stale", "datagram: duplicate", "datagram: dead ticket", "datagram: held",
 		"edge: scan", "edge: stretch read ahead", "edge: fed", "consumer: caught up", "consumer: left an edge", "consumer: truncated",

@@ -16,6 +16,7 @@ type features struct {
 	kafka                                                   bool // a consumer group; only in focused runs
 	orders                                                  bool // fleet commands
 	readErrors                                              bool // on all replicas at once
+	postponing                                              bool // of checkpoints
 	split                                                   bool // which rules out all the others
 	mqtt, growth, expiries, shared, grouped, moved, resized bool
 }
@@ -23,7 +24,7 @@ type features struct {
 func featuresOf(seed uint64) features {
 	return features{
 		mqtt: seed%5 == 0, growth: seed%13 == 6, expiries: seed%3 == 1, orders: seed%8 == 2, shared: seed%7 == 3, grouped: seed%7 == 5, resized: seed%13 == 9,
-		readErrors: seed%17 == 8,
+		readErrors: seed%17 == 8, postponing: seed%11 == 4,
 	}
 }
 

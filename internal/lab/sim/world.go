@@ -100,6 +100,9 @@ func runWith(seed uint64, trace io.Writer, with features) Result {
 // play runs the world's plan to its end.
 func (w *World) play(seed uint64, with features) Result {
 	r := w.rand
+	if with.postponing {
+		w.plan.postponeCheckpoints()
+	}
 	if with.split {
 		return w.playSplits(seed, with)
 	}

@@ -15,6 +15,7 @@
 package health
 
 import (
+	"math"
 	"time"
 
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -55,6 +56,7 @@ type Monitor struct {
 	lateTicks  average // the share of the time in which this process did not run
 	busy       average // the share in which it was applying entries
 	longBusy   average // likewise, over busyMemory
+	longWork   average // workRate, with the memory of longBusy
 	logRate    average // the bytes that it applies in a second
 	workRate   average // and the work
 	order      []int   // the replicas, best first
@@ -143,6 +145,7 @@ func (m *Monitor) observe(r *vsr.Replica, local Local) {
 	m.logRate.add(float64(m.outlook.AppliedBytes-before.AppliedBytes)/m.elapsed.Seconds(), m.elapsed, slowly)
 	work := m.outlook.AppliedBytes - before.AppliedBytes + numberWork*(m.outlook.AppliedNumbers-before.AppliedNumbers)
 	m.workRate.add(float64(work)/m.elapsed.Seconds(), m.elapsed, slowly)
+	m.longWork.add(float64(work)/m.elapsed.Seconds(), m.elapsed, busyMemory)
 	if m.leading() {
 		m.own.rate = m.measure(work)
 		m.own.wait = max(0, max(local.Waiting, m.outlook.Unanswered)-m.outlook.Quickest)
@@ -209,6 +212,17 @@ func (m *Monitor) Note() vsr.Note {
 
 		LinkQueue: r.linkQueue, Applying: time.Duration(r.busy * float64(time.Second)),
 	}
+}
+
+// ApplyingShare returns the part of the time that this replica has lately spent applying entries.
+func (m *Monitor) ApplyingShare() float64 { return m.own.busy }
+
+// SecondsToApply returns how long some log would take at the speed at which this replica has lately applied it, or +Inf if it has applied none.
+func (m *Monitor) SecondsToApply(bytes, numbers int64) float64 {
+	if m.longWork == 0 {
+		return math.Inf(1)
+	}
+	return float64(bytes+numberWork*numbers) * float64(m.longBusy/m.longWork)
 }
 
 func readNote(n vsr.Note) report {

@@ -131,6 +131,7 @@ func (r *Replica) applyEntries(entries []Entry, tags []any) {
 		}
 		a.started, a.last = e.Op, e.Header
 		r.saver.owed += int64(e.Size())
+		r.saver.numbers += int64(e.Numbers)
 	}
 	r.decodeAhead(entries)
 	a.countJobs(1, r.now)

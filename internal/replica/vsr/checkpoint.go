@@ -31,6 +31,8 @@ type saver struct {
 	current, previous Op
 	damaged           Op            // the latest checkpoint that no longer reads well
 	owed              int64         // bytes applied since the last snapshot
+	numbers           int64         // the commit numbers in those
+	postponed         bool          // the next one has been
 	size              int64         // of the last that it wrote
 	written, took     time.Duration // when that was on disk, and how long it took
 	floor             wire.Commit   // the last snapshot has at least this one
@@ -46,6 +48,15 @@ type saver struct {
 	at    Header
 	state io.WriterTo // a snapshot that waits for its entry to be synced
 }
+
+// Unsaved is what a restart would have to do to recover the present state.
+type Unsaved struct {
+	CheckpointBytes   int64 // to load
+	LogBytes, Numbers int64 // to verify and apply again, and the commit numbers in that log
+}
+
+// countAnew notes that a checkpoint has, or will have, all that has been applied.
+func (s *saver) countAnew() { s.owed, s.numbers, s.postponed = 0, 0, false }
 
 // spacing returns how much log should follow the last checkpoint that was written.
 func (s *saver) spacing(now time.Duration) int64 {
@@ -118,8 +129,20 @@ func (r *Replica) spoiltFrom(checkpoint Op) bool {
 	return found
 }
 
-// saveCheckpoint staggers the replicas' checkpoints, so that a quorum is never
-// writing one at the same time by design.
+// postponeCheckpoint reports whether one that the amount of log has made due should wait.
+func (r *Replica) postponeCheckpoint() bool {
+	s, waits := &r.saver, r.cfg.CheckpointWaits
+	if waits == nil || s.owed >= r.cfg.MostCheckpointBytes || !waits(Unsaved{s.size, s.owed, s.numbers}) {
+		return false
+	}
+	if !s.postponed {
+		s.postponed = true
+		r.counts.Postponed++
+	}
+	return true
+}
+
+// saveCheckpoint spaces each replica's checkpoints a little differently, so that equal logs do not make them due together.
 func (r *Replica) saveCheckpoint() {
 	s, a := &r.saver, &r.applier
 	limit := max(r.cfg.CheckpointBytes, min(s.spacing(r.now), r.cfg.MostCheckpointBytes))
@@ -158,8 +181,9 @@ func (r *Replica) saveCheckpoint() {
 		if s.urgent {
 			s.previous, s.urgent = s.current, false
 		}
-	case s.urgent || s.wanted || r.spoiltFrom(s.previous) || s.owed >= limit && r.now >= s.olderLent:
-		s.busy, s.at, s.owed, s.floor = true, a.last, 0, a.floor
+	case s.urgent || s.wanted || r.spoiltFrom(s.previous) || s.owed >= limit && !r.postponeCheckpoint() && r.now >= s.olderLent:
+		s.busy, s.at, s.floor = true, a.last, a.floor
+		s.countAnew()
 		var state io.WriterTo
 		r.run(LaneApply, "take a snapshot", func() error {
 			state = r.machine.Snapshot()

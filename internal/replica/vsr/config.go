@@ -35,6 +35,8 @@ type Config struct {
 	CheckpointBytes int64
 	// After a large checkpoint they are further apart, up to MostCheckpointBytes.
 	MostCheckpointBytes int64
+	// CheckpointWaits, if set, may postpone a checkpoint that only the amount of log has made due, up to MostCheckpointBytes.
+	CheckpointWaits func(Unsaved) bool
 	// Scrub is the pause between reads that look for damage; 250 ms.
 	Scrub time.Duration
 	// DigestEvery is the distance between ops at which digests are compared; 8.

@@ -24,6 +24,8 @@ type Counts struct {
 	VotesDiscarded, Rejoins, Truncations     uint64
 	CatchUps, Transfers                      uint64
 	Repairs, Checkpoints                     uint64
+	// Postponed are the checkpoints that did not begin when they fell due.
+	Postponed uint64
 	// Overruns are the views that it left because an entry had missed its deadline, and Dropped the entries that it gave up for one.
 	Overruns, Dropped uint64
 	// SetAside are the entries that it saved outside the log when it gave them up after a cold start.

@@ -262,7 +262,8 @@ func (r *Replica) installed() {
 	at, install := r.transfer.at, r.transfer.install
 	r.countOn(r.transfer.source)
 	r.saver.size, r.transfer = r.transfer.size, transfer{}
-	r.saver.current, r.saver.previous, r.saver.owed = at.Op, at.Op, 0
+	r.saver.current, r.saver.previous = at.Op, at.Op
+	r.saver.countAnew()
 	r.counts.Transfers++
 	r.repair.history, r.room.came = true, true
 	r.room.Space = min(r.room.Space, 0) // until SetRoom has counted this checkpoint, and the next
