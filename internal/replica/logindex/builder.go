@@ -30,6 +30,7 @@ type Builder struct {
 	unit    int64
 	loaded  bool
 	trail   trail
+	sealed  int // the size of the last run that it gathered, which the next will probably have too
 
 	// The run that is being gathered.
 	open     stretch
@@ -226,14 +227,22 @@ func (b *Builder) seal() {
 	b.spare = slices.Grow(b.spare[:0], len(b.writes))
 	b.sort(b.writes, 0)
 	w := writer{run: &run{stretch: b.open}}
+	w.run.data = make([]byte, 0, b.sealed+b.sealed/8)
 	var ops []vsr.Op
-	for i, write := range b.writes {
-		ops = append(ops, write.op)
-		if i+1 == len(b.writes) || !bytes.Equal(b.topic(write), b.topic(b.writes[i+1])) {
-			w.add(b.topic(write), slices.Compact(ops))
-			ops = ops[:0]
+	for i, shared := 0, 0; i < len(b.writes); {
+		topic := b.topic(b.writes[i])
+		w.beginItem(topic, shared)
+		ops = append(ops[:0], b.writes[i].op)
+		for i++; i < len(b.writes); i++ {
+			next := b.topic(b.writes[i])
+			if shared = sharedBytes(topic, next); shared < len(next) {
+				break
+			}
+			ops = append(ops, b.writes[i].op)
 		}
+		w.endItem(slices.Compact(ops))
 	}
+	b.sealed = len(w.run.data)
 	b.finish(nil, w.run, b.verdicts)
 	b.reset(b.open.until)
 }

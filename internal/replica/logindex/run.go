@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"math/bits"
 	"sort"
 	"sync/atomic"
 
@@ -69,33 +70,42 @@ func appendOps(ops []vsr.Op, op vsr.Op, encoded []byte, limit int) []vsr.Op {
 	return ops
 }
 
-// A writer makes a run in memory, from topics in order.
-type writer struct {
-	run      *run
-	previous []byte
-	encoded  []byte
+// sharedBytes returns the length of the longest prefix that a and b have in common.
+func sharedBytes(a, b []byte) (shared int) {
+	both := min(len(a), len(b))
+	for ; shared+8 <= both; shared += 8 {
+		if differing := le.Uint64(a[shared:]) ^ le.Uint64(b[shared:]); differing != 0 {
+			return shared + bits.TrailingZeros64(differing)/8
+		}
+	}
+	for shared < both && a[shared] == b[shared] {
+		shared++
+	}
+	return shared
 }
 
-func (w *writer) add(topic []byte, ops []vsr.Op) {
-	r, shared := w.run, 0
+// A writer makes a run in memory, from topics in order.
+type writer struct {
+	run     *run
+	encoded []byte
+}
+
+// beginItem takes a topic, and exactly how many bytes it shares with the one before. endItem must follow.
+func (w *writer) beginItem(topic []byte, shared int) {
+	r := w.run
 	if n := len(r.pages); n == 0 || int64(len(r.data))-r.pages[n-1].offset >= pageBytes {
-		r.pages = append(r.pages, page{first: bytes.Clone(topic), offset: int64(len(r.data))})
-	} else {
-		both := min(len(topic), len(w.previous))
-		for shared+8 <= both && le.Uint64(topic[shared:]) == le.Uint64(w.previous[shared:]) {
-			shared += 8
-		}
-		for shared < both && topic[shared] == w.previous[shared] {
-			shared++
-		}
+		r.pages, shared = append(r.pages, page{first: bytes.Clone(topic), offset: int64(len(r.data))}), 0
 	}
-	w.previous, w.encoded = append(w.previous[:0], topic...), w.encoded[:0]
-	last := r.from
+	r.data = append(r.data, byte(shared), byte(len(topic)-shared))
+	r.data = append(r.data, topic[shared:]...)
+}
+
+func (w *writer) endItem(ops []vsr.Op) {
+	r, encoded, last := w.run, w.encoded[:0], w.run.from
 	for _, op := range ops {
-		w.encoded, last = binary.AppendUvarint(w.encoded, uint64(op-last)), op
+		encoded, last = binary.AppendUvarint(encoded, uint64(op-last)), op
 	}
-	r.data = append(append(r.data, byte(shared), byte(len(topic)-shared)), topic[shared:]...)
-	r.data = append(binary.AppendUvarint(r.data, uint64(len(w.encoded))), w.encoded...)
+	w.encoded, r.data = encoded, append(binary.AppendUvarint(r.data, uint64(len(encoded))), encoded...)
 	r.pages[len(r.pages)-1].end = int64(len(r.data))
 }
 
@@ -111,6 +121,7 @@ type cursor struct {
 	buffer     []byte
 	rest       []byte // of the page
 	topic, ops []byte
+	shared     int  // the bytes that topic shares with the one that the cursor was at before
 	valid      bool // it is at an item
 }
 
@@ -141,6 +152,9 @@ func (c *cursor) next() bool {
 	}
 	// The page's checksum has passed, so these bytes are as add wrote them.
 	shared, end := c.rest[0], 2+int(c.rest[1])
+	if c.shared = int(shared); shared == 0 { // a page's first topic is whole
+		c.shared = sharedBytes(c.topic, c.rest[2:end])
+	}
 	c.topic = append(c.topic[:shared], c.rest[2:end]...)
 	size, n := binary.Uvarint(c.rest[end:])
 	c.ops, c.rest, c.valid = c.rest[end+n:][:size], c.rest[end+n:][size:], true
@@ -185,66 +199,4 @@ func pagesBytes(pages []page) int {
 		return 0
 	}
 	return int(pages[len(pages)-1].end - pages[0].offset)
-}
-
-// merge returns one run in memory for several that follow each other, or nil
-// if one of them is damaged. Its data has room for so many more bytes.
-func merge(fs vfs.FS, runs []*run, room int) *run {
-	w := writer{run: &run{stretch: runs[len(runs)-1].stretch}}
-	w.run.from, w.run.level, w.run.logBytes = runs[0].from, runs[0].level+1, 0
-	q := cursorQueue{cursors: make([]cursor, len(runs))}
-	for i, r := range runs {
-		w.run.logBytes, room = w.run.logBytes+r.logBytes, room+pagesBytes(r.pages)
-		q.cursors[i] = cursor{fs: fs, run: r}
-		defer q.cursors[i].close()
-		q.advance(i)
-	}
-	// Growing tens of megabytes would copy them several times, and each copy holds up the garbage collector's pauses.
-	w.run.data = make([]byte, 0, room+room/8)
-	var topic []byte
-	var ops []vsr.Op
-	for len(q.order) > 0 {
-		topic, ops = append(topic[:0], q.least().topic...), ops[:0]
-		for more := true; more; more = len(q.order) > 0 && bytes.Equal(q.least().topic, topic) {
-			c := q.least()
-			ops = appendOps(ops, c.run.from, c.ops, len(ops)+len(c.ops))
-			q.advance(q.pop())
-		}
-		w.add(topic, ops)
-	}
-	for i := range q.cursors {
-		if c := &q.cursors[i]; c.err != nil {
-			c.run.damaged.Store(true)
-			return nil
-		}
-	}
-	return w.run
-}
-
-// A cursorQueue orders the cursors of consecutive runs by their topics, and then by their runs.
-type cursorQueue struct {
-	cursors []cursor
-	order   []int // those that are at an item, greatest first
-}
-
-func (q *cursorQueue) least() *cursor { return &q.cursors[q.order[len(q.order)-1]] }
-
-func (q *cursorQueue) pop() (i int) {
-	i, q.order = q.order[len(q.order)-1], q.order[:len(q.order)-1]
-	return i
-}
-
-// advance moves on a cursor that is not in the order, and puts it there if it has another item.
-func (q *cursorQueue) advance(i int) {
-	c := &q.cursors[i]
-	if !c.next() {
-		return
-	}
-	at := sort.Search(len(q.order), func(j int) bool {
-		order := bytes.Compare(q.cursors[q.order[j]].topic, c.topic)
-		return order < 0 || order == 0 && q.order[j] < i
-	})
-	q.order = append(q.order, 0)
-	copy(q.order[at+1:], q.order[at:])
-	q.order[at] = i
 }

@@ -412,7 +412,7 @@ var bugs = append(clockBugs, []bug{
 		"if m.ID != l.expected {", "if m.ID>>32 != l.expected>>32 {",
 	},
 	{
-		"a merge of the index loses a part's entries", "internal/replica/logindex/run.go",
+		"a merge of the index loses a part's entries", "internal/replica/logindex/merge.go",
 		"appendOps(ops, c.run.from, c.ops,", "appendOps(ops[:0], c.run.from, c.ops,",
 	},
 	{
