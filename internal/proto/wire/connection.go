@@ -99,7 +99,7 @@ func (m *Pong) Decode(body []byte) error {
 
 // optional reads a last field of eight bytes that is left out if it is 0. It leaves a 0 for Finish to refuse.
 func (c *Cursor) optional() uint64 {
-	if c.Len() < 8 || le.Uint64(c.unread()) == 0 {
+	if len(c.b) < 8 || le.Uint64(c.b) == 0 {
 		return 0
 	}
 	return c.U64()

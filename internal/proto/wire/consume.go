@@ -143,7 +143,7 @@ func appendMade(b []byte, made Commit) []byte {
 
 // made reads what appendMade wrote. It leaves a 0 for Finish to refuse, as format 1 does.
 func (c *Cursor) made() Commit {
-	if c.Len() < 8 || le.Uint64(c.unread()) == 0 {
+	if len(c.b) < 8 || le.Uint64(c.b) == 0 {
 		return 0
 	}
 	return c.Commit()

@@ -9,35 +9,33 @@ import (
 // zeros and remembers, so a decoder checks once, with Finish.
 type Cursor struct {
 	b     []byte
-	at    int // moving an offset is one store, where moving b is three and a write barrier
 	short bool
 }
 
 // NewCursor returns a cursor at the start of b.
 func NewCursor(b []byte) Cursor { return Cursor{b: b} }
 
-// unread returns what is left, without reading it.
-func (c *Cursor) unread() []byte { return c.b[c.at:] }
-
 // Bytes returns the next n bytes.
 func (c *Cursor) Bytes(n int) []byte {
-	if uint(n) > uint(len(c.b)-c.at) {
-		*c = Cursor{short: true}
+	if uint(n) > uint(len(c.b)) {
+		c.b, c.short = nil, true
 		return nil
 	}
-	c.at += n
-	return c.b[c.at-n : c.at : c.at]
+	out := c.b[:n:n]
+	c.b = c.b[n:]
+	return out
 }
 
 var zeros [16]byte
 
 func (c *Cursor) fixed(n int) []byte {
-	if len(c.b)-c.at < n {
-		*c = Cursor{short: true}
+	if len(c.b) < n {
+		c.b, c.short = nil, true
 		return zeros[:n]
 	}
-	c.at += n
-	return c.b[c.at-n : c.at]
+	out := c.b[:n]
+	c.b = c.b[n:]
+	return out
 }
 
 // U8 reads one byte.
@@ -54,12 +52,12 @@ func (c *Cursor) U64() uint64 { return le.Uint64(c.fixed(8)) }
 
 // Varint reads an unsigned LEB128 number.
 func (c *Cursor) Varint() uint64 {
-	v, n := binary.Uvarint(c.unread())
+	v, n := binary.Uvarint(c.b)
 	if n <= 0 {
-		*c = Cursor{short: true}
+		c.b, c.short = nil, true
 		return 0
 	}
-	c.at += n
+	c.b = c.b[n:]
 	return v
 }
 
@@ -70,10 +68,10 @@ func (c *Cursor) ID() [16]byte { return [16]byte(c.fixed(16)) }
 func (c *Cursor) Text() []byte { return c.Bytes(int(c.U8())) }
 
 // Rest reads all that is left.
-func (c *Cursor) Rest() []byte { return c.Bytes(c.Len()) }
+func (c *Cursor) Rest() []byte { return c.Bytes(len(c.b)) }
 
 // Len returns the number of unread bytes.
-func (c *Cursor) Len() int { return len(c.b) - c.at }
+func (c *Cursor) Len() int { return len(c.b) }
 
 // Short reports whether a read went past the end.
 func (c *Cursor) Short() bool { return c.short }
@@ -83,8 +81,8 @@ func (c *Cursor) Finish(what string) error {
 	switch {
 	case c.short:
 		return fmt.Errorf("%w: %s is cut short", ErrMalformed, what)
-	case c.Len() > 0:
-		return fmt.Errorf("%w: %s has %d bytes too many", ErrMalformed, what, c.Len())
+	case len(c.b) > 0:
+		return fmt.Errorf("%w: %s has %d bytes too many", ErrMalformed, what, len(c.b))
 	}
 	return nil
 }

@@ -231,7 +231,7 @@ func (m *MQTTCommand) DecodeIn(format Format, s *Submit) error {
 	if flags&128 != 0 {
 		m.Expiry = c.U32()
 	}
-	if format.Has(rule.MQTTTags) && c.Len() > 0 && c.unread()[0] == mqttExtended {
+	if format.Has(rule.MQTTTags) && c.Len() > 0 && c.b[0] == mqttExtended {
 		c.U8()
 		m.Label = string(c.Text())
 		for range c.U8() {

@@ -256,7 +256,7 @@ func (m *MQTTCommand) appendOutbox(b []byte) []byte {
 }
 
 func (m *MQTTCommand) decodeOutbox(format Format, c *Cursor) {
-	if m.Sends = c.Len() > 0 && (c.unread()[0] == mqttSendsPlain || c.unread()[0] == mqttSendsRevised && format.Has(rule.MQTTRevisedOutbox)); m.Sends {
+	if m.Sends = c.Len() > 0 && (c.b[0] == mqttSendsPlain || c.b[0] == mqttSendsRevised && format.Has(rule.MQTTRevisedOutbox)); m.Sends {
 		m.MQTTOutbox = c.outbox(c.U8() == mqttSendsRevised)
 	}
 }

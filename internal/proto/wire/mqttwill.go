@@ -160,7 +160,7 @@ func (m *MQTTCommand) appendWatched(b []byte) []byte {
 }
 
 func (m *MQTTCommand) decodeWatched(c *Cursor) {
-	if c.Len() == 0 || c.unread()[0] != mqttWatched {
+	if c.Len() == 0 || c.b[0] != mqttWatched {
 		return
 	}
 	c.U8()

@@ -90,7 +90,7 @@ func (c *Cursor) claim() Claim {
 	if c.Len() != claimSize {
 		return Claim{}
 	}
-	share := Share{le.Uint16(c.unread()), le.Uint16(c.unread()[2:])}
+	share := Share{le.Uint16(c.b), le.Uint16(c.b[2:])}
 	if !share.Valid() {
 		return Claim{}
 	}
