@@ -193,3 +193,17 @@ func TestALeftoverThatMustWaitKeepsNoOtherFiltersPositionClosed(t *testing.T) {
 		}
 	}
 }
+
+// The UNSUBSCRIBE waits for the shared position's last advance, which frees nothing while the session's own position stands.
+func TestOnAFullDiskAnUnsubscribeThatWaitsForAnAdvanceLeavesNoPositionStanding(t *testing.T) {
+	r := connectedRig(t, mqtt.V5, wire.MQTTSession{Present: true, Subscriptions: []wire.MQTTSubscription{{Filter: "own/#", Options: 1}}})
+	r.positioned(wire.PositionOpen, 10)
+	r.manual, r.full = true, true
+	if r.send(r.Unsubscribe(2, "own/#")); r.submit != nil {
+		r.commit() // the check that comes before a deletion
+	}
+	own := wire.MQTTSessionPositionOf(r.Client(), "own/#").Name()
+	if !slices.ContainsFunc(r.positions, func(p wire.Position) bool { return string(p.Name) == own && p.Op == wire.PositionDelete }) {
+		t.Errorf("it asks for %+v", r.positions)
+	}
+}

@@ -366,7 +366,7 @@ func (sub *subscriber) swept(m *wire.Positioned) {
 }
 
 // abandonment is the positions of a gateway's session whose UNSUBSCRIBEs have yet to be stored. Such a position may be what
-// fills the disk, while the UNSUBSCRIBE waits behind a message that needs room. The connection then deletes it first.
+// fills the disk, while the UNSUBSCRIBE waits for a message or an advance that needs room. The connection then deletes it first.
 type abandonment struct {
 	abandoned []wire.MQTTSessionPosition
 	deleting  deletion
@@ -374,7 +374,7 @@ type abandonment struct {
 }
 
 func (sub *subscriber) deleteAbandoned() {
-	wanted := len(sub.abandoned) > 0 && sub.owner.commandUnderWay().hasMessagesPutOff() && !sub.conn.ending
+	wanted := len(sub.abandoned) > 0 && (sub.config.ReadsFull() || sub.owner.commandUnderWay().hasMessagesPutOff()) && !sub.conn.ending
 	if wanted && sub.deleting.request == (request{}) {
 		sub.deleting.ticket = sub.checks.askCheck() // a later connection may want the position
 	}
