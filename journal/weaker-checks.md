@@ -2,7 +2,7 @@
 
 ## From 0.6.0 to 0.7.0
 
-This is an independent review, by a model that wrote none of the changes from `9cc0fc74` to `dd3c9628`. It wrote the one repair that is named below, and nobody else has reviewed that.
+This is an independent review, by a model that wrote none of the changes from `9cc0fc74` to `dd3c9628`. It wrote the repairs that are named below, and nobody else has reviewed those.
 
 **Read:** the changes to `guarantees.md` and to the known issues, each hunk that changes a check of the simulator or a line of `rejoin.pml`, and most tests that lost an assertion.
 
@@ -35,13 +35,13 @@ This is an independent review, by a model that wrote none of the changes from `9
 
 ### Stories that depend on the random stream
 
-Each ran with 40 streams, at both commits. No story was changed.
+Each ran with 40 streams, at both commits.
 
 | story | failures, then and now | cause |
 |---|---|---|
 | `TestTwoStalls...`, `TestSmallWritesKeep...` | 11 and 16, at both | The story. It needs one replica to win twice. Without that line all 40 pass. |
 | `TestBatchesThatWereReadBeforeASplit...` | 10, at both | The story. With a drawn keep-alive of 100 ms, its busy reader does not read as far as the split. It misses no record. |
-| `TestAQoS2SubscriberGetsItsRecordsOnce...` | new, 14 | In 11 the subscriber did not have to wait. Three waited too long, which led to [a fault of the product](bugs/qos2-gateway-keeps-a-disk-full.md). |
+| `TestAQoS2SubscriberGetsItsRecordsOnce...` | new, 14 | In 11 the subscriber did not have to wait. Three waited too long, which led to [a fault of the product](bugs/qos2-gateway-keeps-a-disk-full.md), now fixed. The story now ends its faults before the final checks, as seeds do, and then waits in all 40. |
 | `TestALongFailureTimeout...`, `TestAClusterWithoutAPrimary...` | none | Their reported failures were not reproduced. |
 
 ### Expected failures that became limits

@@ -63,6 +63,7 @@ func TestAQoS2SubscriberGetsItsRecordsOnceAnotherReaderHasFreedTheDisks(t *testi
 		w.self.every(100*ms, c.tick)
 		w.self.after(13*time.Second, sleeper.proc.resume)
 		began := w.now
+		w.heal() // as before the final checks of a seed
 		w.finishMQTT()
 		w.mqttFinished = false // the final checks come again
 		w.expect(w.now-began > comebackLimit, "the subscriber had to wait for the other reader")
