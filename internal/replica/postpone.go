@@ -10,7 +10,7 @@ import (
 const (
 	// A replica that starts is expected to load its checkpoint at loadRate bytes a second, and meanwhile to verify the log after it at verifyRate.
 	loadRate, verifyRate = 128 << 20, 1 << 30
-	// Replaying makes no answers, and has the machine to itself. It was measured at 0.5 to 0.65 of the time that a busy primary takes to apply the same log.
+	// Replaying makes no answers, and has the machine to itself. Restarts suggest 0.5 to 0.65 of the time that a busy primary takes to apply the same log.
 	replayShare = 2.0 / 3
 	// A checkpoint begins only in the first of so many parts of a turn, which leaves it the rest to finish in.
 	turnParts = 4
