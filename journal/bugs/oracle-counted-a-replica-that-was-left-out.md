@@ -11,3 +11,17 @@
 **Test.** That seed passes at that commit with this change alone.
 
 **Cost.** None.
+
+## Again, for the candidate
+
+**Found by** the simulator: seed 960015115 at `6b2b8fdf`, with the same message.
+
+**Cause.** Replica 2 ran on through a cold start that left it out. It learnt of that, took a new boot id, and fetched the log through op 63, but was not yet admitted when the primary restarted. It had the newest log, and won the next cold start. Two members testified that they had acknowledged nothing after op 54. The oracle counted the candidate as a third witness, by what its process had acknowledged before it was left out. But only a replica that has rejoined testifies, as [the rule](../../docs/internals/replication.md#entries-with-deadlines) says. The oracle required that of every voter except the candidate, whose vote is never sent.
+
+**Ruled out.** All five disks were whole in that election, and no vote withheld its log. The story below has no bad reads, slow disks or lossy paths, and fails in the same way at `9cc0fc74`.
+
+**Fix.** The oracle passes over a candidate that was no member when it invited the votes. Any other candidate counts as before. The replicas are unchanged.
+
+**Not done.** A process that was left out but never restarted does remember what it acknowledged, and might testify. That would be a new rule for dropping entries, and the promise already allows a late commit after a primary fails.
+
+**Test.** `TestACandidateThatHasNotRejoinedIsNoWitness` in `internal/lab/sim`.

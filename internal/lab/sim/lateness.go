@@ -20,6 +20,7 @@ type commitHistory struct {
 	vouched map[*process]vsr.Stamp // the last entry that a run has acknowledged or committed
 	members map[uint64]*process    // that have voted, by boot id
 	ballots map[vsr.View][]ballot  // the votes that reached the candidate
+	outside map[*process]vsr.View  // the last view for which a run stood while it was no member
 	newest  map[*process]*origin   // the last entry that a run has made
 	overran map[*process]overrun
 }
@@ -45,7 +46,7 @@ type origin struct {
 func newCommitHistory() commitHistory {
 	return commitHistory{
 		made: map[uint64]*origin{}, slowest: map[vsr.View]time.Duration{},
-		newest: map[*process]*origin{}, overran: map[*process]overrun{},
+		newest: map[*process]*origin{}, overran: map[*process]overrun{}, outside: map[*process]vsr.View{},
 		vouched: map[*process]vsr.Stamp{}, members: map[uint64]*process{}, ballots: map[vsr.View][]ballot{},
 	}
 }
@@ -116,6 +117,13 @@ func (m *machine) noteVote(vote *vsr.Vote) {
 	}
 }
 
+// noteInvite stands for the candidate's own vote, which it casts as it first invites, and sends to nobody.
+func (m *machine) noteInvite(invite *vsr.Invite) {
+	if !m.node.Status().Member {
+		m.w.oracle.outside[m.process] = invite.View
+	}
+}
+
 // A ballot is a member's vote.
 type ballot struct {
 	from   int
@@ -148,7 +156,10 @@ func (o *oracle) voters(view vsr.View) (runs []*process) {
 // checkInheritance requires a new view not to begin with an entry that has a deadline, if its voters knew that it was never committed.
 func (m *machine) checkInheritance(view vsr.View, last *origin) {
 	o := m.w.oracle
-	voters := append(o.voters(view), m.process)
+	voters := o.voters(view)
+	if o.outside[m.process] != view {
+		voters = append(voters, m.process)
+	}
 	for e := last; e != nil && e.View == last.View && e.committed == 0; e = o.made[e.Parent] {
 		witnesses := 0
 		for _, run := range voters {

@@ -2,7 +2,9 @@ package sim
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
+	"time"
 
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -30,4 +32,43 @@ func TestASlowCommitCountsThoughItsEntryWasOnlyFetched(t *testing.T) {
 	if err := Run(760059732, nil).Err; err != nil {
 		t.Error(err)
 	}
+}
+
+// A replica that a cold start left out takes a new boot id, and is no witness until it has rejoined, even as the candidate.
+// See journal/bugs/oracle-counted-a-replica-that-was-left-out.md.
+func TestACandidateThatHasNotRejoinedIsNoWitness(t *testing.T) {
+	t.Parallel()
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		members, outsiders := cast[:3], cast[3:]
+		w.isolate(outsiders[0].index, outsiders[1].index)
+		for _, m := range members {
+			m.crash(true)
+		}
+		for _, m := range members {
+			m.start()
+		}
+		w.leaveOut(outsiders...)
+		w.put()
+		primary := w.primary()
+		w.order(time.Minute, func() { w.isolate(primary.index) })
+
+		// Only the outsiders get entries now, so those that admit them are not committed.
+		w.network.intercept = func(_, to int, message vsr.Message) bool {
+			return message.Channel() != vsr.ChannelControl && slices.Contains(members, w.machines[to])
+		}
+		timed := primary.node.Status().Head
+		w.isolate()
+		w.until("the outsiders held it", func() bool {
+			return !slices.ContainsFunc(outsiders, func(m *machine) bool { return m.node.Status().Member || m.node.Status().Head < timed })
+		})
+		w.runFor(100 * ms)
+		primary.restartOn(func(*machine) {})
+		w.network.intercept = func(from, _ int, message vsr.Message) bool {
+			_, invites := message.(*vsr.Invite)
+			return invites && from == primary.index
+		}
+		w.until("a view opened", func() bool { return w.primary() != nil })
+		w.expect(slices.Contains(outsiders, w.primary()) && w.primary().node.Status().Dropped == 0, "an outsider led, and kept the entry")
+		w.network.intercept = nil
+	})
 }

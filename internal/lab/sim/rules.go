@@ -24,6 +24,7 @@ func (m *machine) checkMessage(message vsr.Message) {
 	switch message := message.(type) {
 	case *vsr.Invite:
 		m.requireSaved(message.View, "invited votes")
+		m.noteInvite(message)
 		views[message.View] = viewHistory{cold: message.Cold, opening: views[message.View].opening}
 	case *vsr.Vote:
 		if !m.mayVoteUnsaved(message) {
