@@ -82,7 +82,7 @@ func (r *Ration) Admits(s *Standing, cmd *wire.Command, a *broker.Appraisal) boo
 		return false
 	case a.Use == broker.Frees && a.Passes >= LeastGain*cost && (s.Leeway != health.Spent || a.Passes >= lastGain*cost):
 		if s.Full {
-			*own() = allowance{}
+			*own() = allowance{hasTurn: own().hasTurn}
 		}
 		return true
 	case s.Leeway == health.Spent:

@@ -43,3 +43,21 @@ func TestAGatewaysAdvanceRenewsItsAllowanceForHandOvers(t *testing.T) {
 		}
 	}
 }
+
+func TestAReaderThatFreesSpaceTakesOnlyOneTurn(t *testing.T) {
+	var r Ration
+	s := &Standing{Full: true, Reserve: 1 << 20}
+	s.Overdraft = deliveryShare
+	step := func(name string, a broker.Appraisal) bool {
+		return r.Admits(s, &wire.Command{Kind: wire.KindPosition, Gateway: true, Name: []byte(name)}, &a)
+	}
+	early := broker.Appraisal{Use: broker.Delivers, Early: true}
+	for i := range 1000 {
+		if !step("busy", early) || !step("busy", broker.Appraisal{Use: broker.Frees, Passes: 1 << 20}) {
+			t.Fatalf("it is refused after %d remedies", i)
+		}
+	}
+	if !step("other", early) {
+		t.Fatal("no turn is left for another gateway")
+	}
+}
