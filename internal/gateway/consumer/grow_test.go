@@ -70,3 +70,27 @@ func TestASplitDoesNotPutTheTimeBackIntoACursor(t *testing.T) {
 		}
 	}
 }
+
+// A fence discards what was read ahead in the parent, and the child's batches follow that.
+// See journal/bugs/fenced-worker-skipped-records-at-a-split.md.
+func TestAWorkerThatTheParentHasFencedTakesNothingFromTheChild(t *testing.T) {
+	claim := wire.Claim{Share: wire.Share{Count: 1}, Holder: 7}
+	m := NewMerge(Config{Name: "n", Claim: claim, KeepAlive: time.Minute, Edges: 1, Random: func() uint64 { return 0 }}, nil, true)
+	m.Start()
+	open := positionsSent(m.Core(0), 0)[0]
+	m.Core(0).Receive(0, 0, (&wire.Positioned{ID: open.ID, Result: wire.OK, Commit: 10, Made: 9}).Append(nil))
+	answer := func(group int, d wire.Delivery) {
+		positionsSent(m.Core(group), 0)
+		d.ID = m.Core(group).tracks[0].expected
+		m.Core(group).Receive(0, 0, d.Append(nil))
+	}
+	answer(0, wire.Delivery{Result: wire.OK, Through: 20, Head: 90})
+	m.Core(0).Receive(0, 0, (&wire.Groups{Count: 2, Origins: []wire.Origin{{At: 100}}}).Append(nil))
+	m.Step(0)
+	answer(1, wire.Delivery{Result: wire.OK, Through: 30, Head: 110})
+	answer(0, wire.Delivery{Result: wire.Fenced})
+	answer(0, wire.Delivery{Result: wire.OK, Through: 90, Head: 110}) // to its inquiry: no restore has lost its open
+	if batch, group, ok, err := m.Take(0); ok || !errors.Is(err, ErrFenced) {
+		t.Errorf("it was given group %d's batch after %d, with the error %v", group, batch.After, err)
+	}
+}

@@ -161,12 +161,19 @@ func (m *Merge) Step(now time.Duration) (again bool, deadline time.Duration) {
 		if due := p.tracks[0].recheckBy; due > now {
 			deadline = min(deadline, due)
 		}
-		// It must not go on to open the share in a group that was stopped, and fence its successor.
-		if err := p.tracks[0].err; errors.Is(err, ErrFenced) && m.err == nil {
+	}
+	m.spreadFence()
+	return again, deadline
+}
+
+// spreadFence ends the work in every group once one of several has fenced the reader. It must not go on to open the share in a group
+// that was stopped, and fence its successor. Nor may it take a child's batches, which follow those that the parent's fence has discarded.
+func (m *Merge) spreadFence() {
+	for _, p := range m.parts {
+		if err := p.tracks[0].err; len(m.parts) > 1 && m.err == nil && errors.Is(err, ErrFenced) {
 			m.fail(err)
 		}
 	}
-	return again, deadline
 }
 
 func (m *Merge) fail(err error) {
@@ -208,6 +215,7 @@ func (m *Merge) watchOpening(now time.Duration) (again bool) {
 // Take returns the next batch of any group, if there is one, or else why there will be no more.
 // The batch says that it has caught up only when every group has said so.
 func (m *Merge) Take(now time.Duration) (batch Batch, group int, ok bool, err error) {
+	m.spreadFence()
 	if err = cmp.Or(m.err, m.ended); err != nil {
 		return Batch{}, 0, false, err
 	}
