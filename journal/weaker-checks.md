@@ -151,3 +151,13 @@ Two things that those runs showed have not been traced:
 
 - Six handovers in three minutes are more than the back-off alone should allow.
 - When every link dips to an eighth of its speed for 150 to 250 ms, every 2 s, primaries give way as hindered up to 11 times a minute, though all share the trouble.
+
+### The last changes
+
+Read by a model that wrote none of them.
+
+| change | verdict |
+|---|---|
+| The oracle for deadlines passes over a candidate that has not rejoined | Sound. It now asks of the candidate what it asked of the other voters, which is the documented rule. |
+| The test of an MQTT session on a full disk also uses up the readers' turns | Sound. Its assertions are the same. |
+| The story of a QoS 2 subscriber heals before its final checks | **Lighter.** It no longer changes filters during the wait, so the stall that this found has only a unit test. |
