@@ -88,3 +88,18 @@ A write is sealed once and merged up to three times, so that saves about 0.2 µs
 | A `wire.Cursor` that moves an offset, and so needs no write barrier | Built, and removed by the next commit. It needs more bounds checks. On the busy machine it took 105, 100 and 92 ns a write, against 103, 89 and 79, so it was not timed further. |
 
 While a large merge runs, the builder falls out of the log's cache of 32 MiB, and reads the log back. Merging in slices between its other steps would save that 0.1 µs, and a real disk's reads. It is not built.
+
+## Against 0.6.0
+
+`b117ad05` and `9cc0fc74` ran in turn, four times each, on an idle machine of 32 cores, with logs in memory. The commands are those of `docs/performance.md`, with `-length 12s` for the peak.
+
+| | 0.6.0 | `b117ad05` |
+|---|---|---|
+| 700,000/s offered: carried, thousands/s | 681, 668, 672, 676 | 683, 683, 683, 685 |
+| the worst second's p99, ms | 366, 589, 538, 547 | 249, 321, 303, 245 |
+| the primary's µs a write | 5.44, 5.29, 5.30, 5.26 | 4.80, 4.91, 4.88, 4.64 |
+| 200,000 meters' writes a second: servers' µs a write | 57.3, 52.1, 50.7, 50.3 | 49.1, 51.7, 51.1, 51.2 |
+| their p99, ms | 24.4, 20.9, 19.8, 20.1 | 19.9, 20.4, 20.5, 20.5 |
+
+This machine's apply lane takes 1.45 µs a write, so 700,000/s is its limit in both builds, and the goal of 30 ms is far off. In all four new runs the last second is the worst. That was not traced.
+At 200,000/s nothing has changed. An edge peaked at 204 to 212 MiB in all eight runs.

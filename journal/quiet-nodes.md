@@ -61,6 +61,8 @@ With 300,000 meters, 2 s of warm-up and profiling on, the primary woke half as o
   The rest is system calls, ciphers and applying.
 - **A wrong guess:** that the scheduler is a quarter of each process. At 40,000 writes a second the profiles gave it 5 to 20%, and system calls 16 to 41%.
 
+The prototype with the kernel's timers ends at commit `c7d7866b`. It is in the history and not in the tree, since its failovers were not timed.
+
 ## What is left
 
 1. Fewer messages between idle replicas. Six of the nine connections to a peer carry nothing but pulses. Beats between backups could be rarer while both hear the primary. Both bear on the detection of failures.
