@@ -19,7 +19,7 @@ func (m machine) Now() (running, wall time.Duration) {
 }
 
 func (m machine) Uptime() (time.Duration, Boot, bool) {
-	if m.simulated() {
+	if m.Simulated() {
 		return 0, Boot{}, false
 	}
 	return uptime()

@@ -30,9 +30,9 @@ func stopwatchAt(now time.Time) Stopwatch {
 	return Stopwatch{now, nanotime()}
 }
 
-// simulated reports that the program runs under testing/synctest. Times then have no
+// Simulated reports that the program runs under testing/synctest. Times then have no
 // monotonic reading, and the machine's clocks have nothing to do with them.
-func (w Stopwatch) simulated() bool {
+func (w Stopwatch) Simulated() bool {
 	return w.monotonic == 0 && w.began == w.began.Round(0) //nolint:staticcheck // == also compares the monotonic readings
 }
 

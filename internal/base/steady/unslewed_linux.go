@@ -15,7 +15,7 @@ import (
 // Its uptime is the host's, also in a container that has one of its own. That differs
 // from the uptime of This, so it has another name for the boot.
 func Unslewed() Machine {
-	if m := (machine{NewStopwatch()}); m.simulated() {
+	if m := (machine{NewStopwatch()}); m.Simulated() {
 		return m
 	}
 	return unslewed{read: readClock, offset: uptimeOffset()}

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/periodic"
 	"corvale.example/harrowgate/internal/base/steady"
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/datagrams"
@@ -100,34 +101,25 @@ func (d *Door) Status(group int) Status {
 
 // Run serves until ctx ends, and closes the sockets.
 func (d *Door) Run(ctx context.Context) {
-	var readers sync.WaitGroup
+	var running sync.WaitGroup
 	if len(d.sockets) > 0 {
-		readers.Go(func() { d.read(ctx) })
+		running.Go(func() { d.read(ctx) })
 	}
-	ticks, erasures := time.NewTicker(edge.TickInterval), time.NewTicker(time.Minute)
-	defer ticks.Stop()
-	defer erasures.Stop()
+	running.Go(func() { periodic.Every(ctx, time.Minute, func() { d.keys.Expire(d.unix()) }) })
 	watch, short := steady.NewStopwatch(), shortage{machine: dropCount{read: unsentPackets}}
-	for {
-		select {
-		case <-ticks.C:
-			d.countDrops()
-			now := watch.Elapsed()
-			short.tick(now, d.sent.Load(), d.hub.Behind())
-			d.outflow.smooth.Store(now < short.smoothUntil)
-			for _, c := range d.counters() {
-				c.tick(short.thrift)
-			}
-		case <-erasures.C:
-			d.keys.Expire(d.unix())
-		case <-ctx.Done():
-			if readers.Wait(); d.commands != nil {
-				d.commands.dismiss()
-			}
-			d.Close()
-			return
+	d.hub.Ticks.Every(ctx, func() {
+		d.countDrops()
+		now := watch.Elapsed()
+		short.tick(now, d.sent.Load(), d.hub.Behind())
+		d.outflow.smooth.Store(now < short.smoothUntil)
+		for _, c := range d.counters() {
+			c.tick(short.thrift)
 		}
+	})
+	if running.Wait(); d.commands != nil {
+		d.commands.dismiss()
 	}
+	d.Close()
 }
 
 func (c *counter) tick(thrift edge.Thrift) {

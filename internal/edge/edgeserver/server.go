@@ -308,15 +308,8 @@ func (s *server) clientTLS() *tls.Config {
 }
 
 func tick(ctx context.Context, h *hub.Hub) {
-	ticker := time.NewTicker(edge.TickInterval)
-	defer ticker.Stop()
 	primary, view, wentBack := -1, uint64(0), uint64(0)
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	h.Ticks.Every(ctx, func() {
 		now := h.Lock()
 		h.Core.Tick(now)
 		stats := h.Core.Uplink.Stats()
@@ -326,7 +319,7 @@ func tick(ctx context.Context, h *hub.Hub) {
 			h.Log.Error("the replicas have gone back to an earlier state, as after a restore from old copies; following them", "view", stats.View)
 		}
 		if stats.Primary == primary && stats.View == view {
-			continue
+			return
 		}
 		primary, view = stats.Primary, stats.View
 		if primary < 0 {
@@ -334,7 +327,7 @@ func tick(ctx context.Context, h *hub.Hub) {
 		} else {
 			h.Log.Info("following the primary", "primary", primary, "view", view)
 		}
-	}
+	})
 }
 
 func (s *server) mostReplicas() (most int) {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/nowait"
+	"corvale.example/harrowgate/internal/base/periodic"
 	"corvale.example/harrowgate/internal/base/sparselog"
 	"corvale.example/harrowgate/internal/base/steady"
 	"corvale.example/harrowgate/internal/edge"
@@ -44,6 +45,8 @@ type Hub struct {
 	Uploads *upload.Room
 	// Refusals is shared likewise. A door notes there what it refuses by itself, without the lock.
 	Refusals *refusals.Book
+	// Ticks runs what is due in each edge.TickInterval: the timers of the core, and of those around it.
+	Ticks *periodic.Group
 	// Workers counts the goroutines that work for one connection or read.
 	Workers sync.WaitGroup
 
@@ -60,7 +63,7 @@ type Hub struct {
 // New returns the hub of a new core.
 func New(config edge.Config, log *slog.Logger) *Hub {
 	h := &Hub{Core: edge.New(config), Log: log, Sparse: sparselog.New(log), Uploads: new(upload.Room), real: realTime{clock: steady.New(steady.Unslewed())}}
-	h.Refusals = refusals.New(h.Sparse.Warn)
+	h.Refusals, h.Ticks = refusals.New(h.Sparse.Warn), periodic.NewGroup(edge.TickInterval)
 	for range wire.MaxReplicas {
 		h.due = append(h.due, make(chan struct{}, 1))
 	}

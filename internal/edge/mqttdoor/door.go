@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"corvale.example/harrowgate/internal/base/periodic"
 	"corvale.example/harrowgate/internal/base/steady"
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/accept"
@@ -97,16 +98,8 @@ func (c *client) expiryClock(now time.Duration) uint64 {
 
 // watch keeps what is known of the groups up to date, until ctx ends.
 func (h *home) watch(ctx context.Context) {
-	ticker := time.NewTicker(50 * time.Millisecond)
-	defer ticker.Stop()
-	for {
-		h.keepLease()
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-	}
+	h.keepLease()
+	periodic.Every(ctx, 50*time.Millisecond, func() { h.keepLease() })
 }
 
 // Summon implements uplink.Summoner.

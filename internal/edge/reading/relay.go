@@ -10,7 +10,6 @@ import (
 	"corvale.example/harrowgate/internal/base/nowait"
 	"corvale.example/harrowgate/internal/base/spare"
 	"corvale.example/harrowgate/internal/base/steady"
-	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/edge/links"
 	"corvale.example/harrowgate/internal/edge/reads"
@@ -44,8 +43,9 @@ func NewRelay(ctx context.Context, h *hub.Hub, dialer *links.Links, seed uint64)
 
 // Run passes between the two cores what the read side needs of the other.
 func (r *Relay) Run(ctx context.Context) {
-	ticker := time.NewTicker(edge.TickInterval)
-	defer ticker.Stop()
+	var ticks sync.WaitGroup
+	defer ticks.Wait()
+	ticks.Go(func() { r.hub.Ticks.Every(ctx, r.tick) })
 	confirmed := make(chan reads.Confirmation, 1) // there is one barrier at a time
 	permitted := make(chan *wire.FleetAnswer, 1)
 	for {
@@ -64,13 +64,15 @@ func (r *Relay) Run(ctx context.Context) {
 		case answer := <-permitted:
 			r.core.Permitted(r.lock(), answer)
 			r.mu.Unlock()
-		case <-ticker.C:
-			cluster := r.hub.Core.Cluster(r.hub.Lock())
-			r.hub.Unlock()
-			r.core.Tick(r.lock(), cluster)
-			r.mu.Unlock()
 		}
 	}
+}
+
+func (r *Relay) tick() {
+	cluster := r.hub.Core.Cluster(r.hub.Lock())
+	r.hub.Unlock()
+	r.core.Tick(r.lock(), cluster)
+	r.mu.Unlock()
 }
 
 func (r *Relay) lock() time.Duration {

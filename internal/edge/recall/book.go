@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/periodic"
 	"corvale.example/harrowgate/internal/ops/config"
 )
 
@@ -64,13 +65,14 @@ func (b *Book) note(l Listener, until uint32) {
 
 // Run keeps the file current until ctx ends. date returns the cluster's, or 0. failed is told of the first error of each series.
 func (b *Book) Run(ctx context.Context, date func() uint32, failed func(error)) {
-	for failing := false; sleep(ctx, saveEvery); {
+	failing := false
+	periodic.Every(ctx, saveEvery, func() {
 		err := b.save(date())
 		if err != nil && !failing {
 			failed(err)
 		}
 		failing = err != nil
-	}
+	})
 }
 
 func (b *Book) save(date uint32) error {

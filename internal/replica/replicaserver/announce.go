@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/dial"
+	"corvale.example/harrowgate/internal/base/periodic"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -25,7 +26,7 @@ func (s *server) announce(ctx context.Context) {
 	}
 	var telling sync.WaitGroup
 	begun := map[string]bool{}
-	every(ctx, announceEvery, func() {
+	periodic.Every(ctx, announceEvery, func() {
 		for _, address := range slices.Concat(listed, s.edgesInDirectory()) {
 			if !begun[address] {
 				begun[address] = true
@@ -60,7 +61,7 @@ func (s *server) edgesInDirectory() (addresses []string) {
 func (s *server) announceTo(ctx context.Context, address string) {
 	ctx, told := context.WithCancel(ctx)
 	defer told()
-	every(ctx, announceEvery, func() {
+	periodic.Every(ctx, announceEvery, func() {
 		var own wire.Lineup
 		s.enter(func() {
 			if p := s.node.Lineups().Current; s.node.Status().IsPrimary && s.node.Format() >= wire.Format5 && p.Number == s.lineup() {

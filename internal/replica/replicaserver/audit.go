@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/periodic"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/replica"
 	"corvale.example/harrowgate/internal/replica/broker"
@@ -42,7 +43,7 @@ func (b backend) auditHandover(ctx context.Context, to int) {
 func (b backend) auditStart(ctx context.Context, name string, request any) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), startAuditWait)
 	b.running.Go(func() {
-		every(ctx, 4*replica.TickInterval, func() {
+		periodic.Every(ctx, 4*replica.TickInterval, func() {
 			select {
 			case <-b.halted:
 				cancel()

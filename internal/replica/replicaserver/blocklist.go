@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/periodic"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica"
@@ -63,7 +64,7 @@ func (s *server) saveBlocklist(ctx context.Context) {
 
 // mendLog has the cluster commit again the revocations that a restore has taken from its log.
 func (s *server) mendLog(ctx context.Context) {
-	every(ctx, blocklistPeriod, func() {
+	periodic.Every(ctx, blocklistPeriod, func() {
 		var recalled []wire.Revocation
 		var leads bool
 		var limit uint64

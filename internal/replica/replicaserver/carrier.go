@@ -19,8 +19,8 @@ const (
 	carryQueue = 2 * wire.MaxGroups
 )
 
-// A carrier runs the replica's directory.Carrier. It signs and checks messages on a
-// goroutine of its own, so that neither a link nor the node's lock waits for that.
+// A carrier runs the replica's directory.Carrier. It signs and checks messages on
+// goroutines of its own, so that neither a link nor the node's lock waits for that.
 type carrier struct {
 	server  *server
 	courier replica.Courier // guarded by the node's lock
@@ -52,17 +52,13 @@ func (c *carrier) take(frame wire.Frame) error {
 	return nil
 }
 
+// run takes the messages that arrive.
 func (c *carrier) run(ctx context.Context) {
 	s := c.server
-	ticks := time.NewTimer(untilNext(carryTick))
-	defer ticks.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticks.C:
-			c.tick()
-			ticks.Reset(untilNext(carryTick))
 		case signed := <-c.arrived:
 			if err := c.receive(signed); err != nil {
 				s.warn("refused a message from another group", "error", err)

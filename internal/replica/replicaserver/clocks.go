@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/periodic"
 	"corvale.example/harrowgate/internal/base/steady"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -37,7 +38,7 @@ func (c *clocks) running() time.Duration {
 // watchClocks keeps s.clocks current until ctx ends, and logs what is wrong with them.
 func (s *server) watchClocks(ctx context.Context) {
 	var last admin.Clock
-	every(ctx, watchClocksEvery, func() {
+	periodic.Every(ctx, watchClocksEvery, func() {
 		var status replica.DateStatus
 		s.enter(func() {
 			s.clocks.date.Store(s.node.Date().UnixNano() - int64(s.age.Elapsed()))

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/periodic"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -27,7 +28,7 @@ func (s *server) watchRegister(ctx context.Context) {
 		return
 	}
 	var told int64 // the register's size when it was last gone through
-	every(ctx, registerPeriod, func() {
+	periodic.Every(ctx, registerPeriod, func() {
 		size := cluster.RegisterSize()
 		var due bool
 		s.enter(func() { due = size != told && s.node.Status().IsPrimary && s.node.Format() >= wire.OldestFormat })
@@ -57,7 +58,7 @@ func (s *server) watchRegister(ctx context.Context) {
 func (s *server) forgoRegister(ctx context.Context) {
 	ctx, done := context.WithCancel(ctx)
 	defer done()
-	every(ctx, registerPeriod, func() {
+	periodic.Every(ctx, registerPeriod, func() {
 		var leads bool
 		s.enter(func() { leads = s.node.Status().IsPrimary && s.node.Format() >= wire.OldestFormat })
 		if !leads {

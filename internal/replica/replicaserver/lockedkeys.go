@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/periodic"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -76,7 +77,7 @@ func (s *server) takeLockedKeys(frame wire.Frame) error {
 // saveLockedKeys keeps the file current until ctx ends.
 func (s *server) saveLockedKeys(ctx context.Context) {
 	k, saved, failing := &s.lockedKeys, []byte(nil), false
-	every(ctx, saveKeysEvery, func() {
+	periodic.Every(ctx, saveKeysEvery, func() {
 		k.mu.Lock()
 		latest := k.latest
 		k.mu.Unlock()

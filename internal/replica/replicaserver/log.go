@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/periodic"
 	"corvale.example/harrowgate/internal/replica"
 	"corvale.example/harrowgate/internal/replica/health"
 )
@@ -14,7 +15,7 @@ const narrateEvery = 20 * time.Millisecond
 // that a log that blocks holds up nothing else.
 func (s *server) narrate(ctx context.Context) {
 	var last replica.Status
-	every(ctx, narrateEvery, func() {
+	periodic.Every(ctx, narrateEvery, func() {
 		now := s.status()
 		if now.State != last.State || now.View != last.View || now.Primary != last.Primary {
 			s.log.Info("state changed", "state", now.State, "view", now.View, "primary", now.Primary,

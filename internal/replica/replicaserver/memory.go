@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/periodic"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/telemetry"
@@ -33,7 +34,7 @@ func (g *memoryGauge) measure() {
 }
 
 // watch follows what other programs, and other groups' replicas, leave of the machine's memory.
-func (g *memoryGauge) watch(ctx context.Context) { every(ctx, 5*time.Second, g.measure) }
+func (g *memoryGauge) watch(ctx context.Context) { periodic.Every(ctx, 5*time.Second, g.measure) }
 
 func (b backend) describeCapacity(stats *broker.Stats) *admin.Capacity {
 	c := &admin.Capacity{Bytes: stats.Tables.Bytes(), FewMakeManyTopics: stats.FewMakeManyTopics}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/periodic"
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
@@ -44,7 +45,7 @@ func (s *server) openStore(ctx context.Context) (*store.Store, vsr.Recovered, er
 	telling, done := context.WithCancel(ctx)
 	defer done()
 	s.running.Go(func() {
-		every(telling, progressEvery, func() {
+		periodic.Every(telling, progressEvery, func() {
 			if s.opening.spaceless.Load() == 0 {
 				s.log.Info("still checking the log", "checked_bytes", s.opening.checked.Load(), "total_bytes", s.opening.total.Load())
 			}
@@ -65,7 +66,7 @@ func (s *server) openStore(ctx context.Context) (*store.Store, vsr.Recovered, er
 // narrateRecovery logs the progress of a replica that has yet to serve.
 func (s *server) narrateRecovery(ctx context.Context) {
 	var last replica.Status
-	every(ctx, progressEvery, func() {
+	periodic.Every(ctx, progressEvery, func() {
 		now := s.status()
 		if !now.Serving && (now.Applied != last.Applied || now.Head != last.Head || now.Reason != last.Reason) {
 			s.log.Info("still recovering", "applied_op", now.Applied, "head", now.Head, "reason", now.Reason)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/acked"
+	"corvale.example/harrowgate/internal/base/periodic"
 	"corvale.example/harrowgate/internal/base/segment"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -162,7 +163,7 @@ func (s *server) servePeer(ctx context.Context, c *conn) error {
 			select {
 			case <-ctx.Done():
 				return
-			case <-time.After(untilNext(pulsePeriod)):
+			case <-time.After(periodic.UntilNext(pulsePeriod)):
 			}
 		}
 	})

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/periodic"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
@@ -43,7 +44,7 @@ func replacedError(successor [16]byte, file string) error {
 // watchStatement stops the replica once checkReplaced says so, and warns of a file that proves nothing.
 func (s *server) watchStatement(ctx context.Context) {
 	var warned bool
-	every(ctx, statementPeriod, func() {
+	periodic.Every(ctx, statementPeriod, func() {
 		err := checkReplaced(s.config)
 		if errors.Is(err, ErrClusterReplaced) {
 			s.halt(err)

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/periodic"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -86,7 +87,7 @@ func (s *server) dismissParents(ctx context.Context) {
 	var own string
 	waiting, established := context.WithCancel(ctx)
 	defer established()
-	every(waiting, dismissEvery, func() {
+	periodic.Every(waiting, dismissEvery, func() {
 		s.enter(func() {
 			if s.node.Succession().Established() {
 				own = s.node.Lineups().Current.Addresses
@@ -106,7 +107,7 @@ func (s *server) dismiss(ctx context.Context, number int, addresses []string, su
 		telling.Go(func() {
 			ctx, told := context.WithCancel(ctx)
 			defer told()
-			every(ctx, period, func() {
+			periodic.Every(ctx, period, func() {
 				if conn, err := s.dialLineup(ctx, s.config.Group().Index, number, address); err == nil && moving.Dismiss(conn, moving.SystemClock{}, successor) == nil {
 					told()
 				}
@@ -193,7 +194,7 @@ func (h host) Retire(successor string) error {
 
 // revokeLineups has the primary revoke every lineup that has been replaced or called off. The other groups would go on trusting their keys.
 func (s *server) revokeLineups(ctx context.Context) {
-	every(ctx, time.Second, func() {
+	periodic.Every(ctx, time.Second, func() {
 		var commands []byte
 		var count int
 		s.enter(func() {

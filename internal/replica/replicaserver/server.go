@@ -23,6 +23,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"corvale.example/harrowgate/internal/base/dial"
+	"corvale.example/harrowgate/internal/base/periodic"
 	"corvale.example/harrowgate/internal/base/steady"
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/ops/admin"
@@ -328,8 +329,20 @@ func (s *server) start(ctx context.Context, l listeners) {
 	s.running.Go(func() { s.revokeLineups(ctx) })
 	s.running.Go(func() { s.announce(ctx) })
 	s.running.Go(func() { s.carrier.run(ctx) })
+	s.running.Go(func() { periodic.Every(ctx, carryTick, s.carrier.tick) })
 	s.running.Go(func() { s.accept(ctx, l.peer, pki.RoleReplica, s.servePeer) })
 	s.running.Go(func() { s.accept(ctx, l.link, pki.RoleEdge, s.serveLink) })
+}
+
+// tick moves the node's timers, as often as the node asks. The periods of
+// all other regular work are multiples of the tick's, so that they share its wake-ups.
+func (s *server) tick(ctx context.Context) {
+	var period time.Duration
+	event := func() {
+		s.node.Tick()
+		period = s.node.TickPeriod()
+	}
+	periodic.Run(ctx, replica.TickInterval, func() time.Duration { s.enter(event); return period })
 }
 
 // enter runs an event on the node, and then sends what that produced.
@@ -374,7 +387,7 @@ func (s *server) handOver(ctx context.Context) {
 	s.log.Info("handing over before stopping")
 	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
 	defer cancel()
-	every(ctx, replica.TickInterval, func() {
+	periodic.Every(ctx, replica.TickInterval, func() {
 		if primary := s.status().Primary; primary >= 0 && primary != s.config.Index {
 			cancel()
 		}

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"corvale.example/harrowgate/internal/base/periodic"
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/local/localtest"
@@ -67,7 +68,7 @@ func (f fixture) awaitLog(replica int, text string) {
 	ctx, cancel := context.WithCancel(localtest.Context(f.t))
 	defer cancel()
 	found := false
-	every(ctx, narrateEvery, func() {
+	periodic.Every(ctx, narrateEvery, func() {
 		if found = strings.Contains(f.Replicas[replica].LogTail(), text); found {
 			cancel()
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/periodic"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/replica"
 	"corvale.example/harrowgate/internal/replica/store"
@@ -21,7 +22,7 @@ func (s *server) standInIfSlow(ctx context.Context) (standDown func()) {
 		defer close(ended)
 		waiting, slow := context.WithCancel(ctx)
 		defer slow()
-		every(waiting, slowCheckEvery, func() {
+		periodic.Every(waiting, slowCheckEvery, func() {
 			if s.diskTimer.isSlow() && !s.isArriving() {
 				slow()
 			}

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/periodic"
 	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -40,7 +41,7 @@ func (s *server) tradeKeys(c *conn, out *sendQueue, frame wire.Frame) (err error
 
 // eraseKeys drops the keys whose tickets have ended, even if no edge is linked.
 func (s *server) eraseKeys(ctx context.Context) {
-	every(ctx, time.Minute, func() {
+	periodic.Every(ctx, time.Minute, func() {
 		s.enter(func() { s.ticketKeys = *s.ticketKeys.Merge(uint32(s.node.Date().Unix()), new(seal.Ring)) })
 	})
 }
