@@ -90,12 +90,10 @@ func (n *Node) edgesHindered() bool {
 	return 2*hindered > sending
 }
 
-// tellCopyCount goes with each regular State. Unless repeat is set, it leaves out what the edge knows.
-func (n *Node) tellCopyCount(e *Edge, repeat bool) {
-	m := wire.CopyCount{Received: e.copies.received, Wanted: n.vsr.WantsCopies()}
-	if n.Format() >= wire.OldestFormat && (repeat || m != e.copyCount) {
-		e.copyCount = m
-		e.send(m.Append(nil))
+// tellCopyCount goes with each regular State.
+func (n *Node) tellCopyCount(e *Edge) {
+	if n.Format() >= wire.OldestFormat {
+		e.send((&wire.CopyCount{Received: e.copies.received, Wanted: n.vsr.WantsCopies()}).Append(nil))
 	}
 }
 

@@ -10,13 +10,8 @@ import (
 	"corvale.example/harrowgate/internal/replica/grant"
 )
 
-const (
-	// stateEvery is the longest that an edge goes without a State frame from a primary, or without a backup's news.
-	stateEvery = 20 * time.Millisecond
-	// A backup that serves a working primary repeats old news only after repeatEvery. That is
-	// well within the half second after which an edge takes a replica for silent.
-	repeatEvery = 100 * time.Millisecond
-)
+// stateEvery is the longest that an edge goes without a State frame.
+const stateEvery = 20 * time.Millisecond
 
 // vouchFor is how long after its last beat a backup tells edges that the primary works. A busy
 // backup waits longer before it complains, but an edge that hears no primary for a second would
@@ -30,10 +25,8 @@ type Edge struct {
 	speaks wire.Format        // the newest format that the edge understands
 	place  int                // in edges.list
 
-	lineup      wire.Lineup    // as it was last told
-	splits      wire.Splits    // likewise
-	state       wire.State     // likewise, without the times
-	copyCount   wire.CopyCount // likewise
+	lineup      wire.Lineup // as it was last told
+	splits      wire.Splits // likewise
 	pinged      bool
 	firstHeard  wire.Commit // what it had heard of before this link
 	fitness     fitness
@@ -58,7 +51,6 @@ type edges struct {
 	list       []*Edge
 	told       role
 	due        time.Duration
-	repeatDue  time.Duration
 	leaderless bool // as of the last announcement
 
 	ordinary, priority rota
@@ -146,22 +138,15 @@ func (n *Node) announce() {
 		status := n.vsr.Status()
 		s.leaderless = status.Primary < 0 || status.Unheard > vouchFor
 	}
-	repeat := n.term != nil || !s.told.serving || s.leaderless || n.host.Now() >= s.repeatDue
-	if repeat {
-		s.repeatDue = n.host.Now() + repeatEvery
-	}
 	for _, e := range s.list {
-		n.tellState(e, repeat)
-		n.tellCopyCount(e, repeat)
+		n.tell(e)
+		n.tellCopyCount(e)
 		s.reportPathIfDue(n.host.Now(), e)
 	}
 }
 
 // tell sends an edge the revocations that it lacks, and then the state.
-func (n *Node) tell(e *Edge) { n.tellState(e, true) }
-
-// tellState is tell. Unless repeat is set, it leaves out a state in which only the times have changed.
-func (n *Node) tellState(e *Edge, repeat bool) {
+func (n *Node) tell(e *Edge) {
 	if e.speaks < n.Format() {
 		return // the silence makes it connect again, and then it is refused
 	}
@@ -180,6 +165,9 @@ func (n *Node) tellState(e *Edge, repeat bool) {
 		m.Withheld = a.lineage.Withheld
 		m.Leaderless, m.Expired, m.Wills, m.Ready = n.edges.leaderless, a.expiredMQTT, a.dueWills, n.readyFor()
 	}
+	if count := n.clock.Told(); r.serving {
+		m.Clock, m.Lead, m.Skipped = count.Millis(), n.clock.OverDate().Milliseconds(), uint64(count.Skipped.Milliseconds())
+	}
 	// A free slot is of no use while the disk is full. An edge would take each
 	// refusal for a lost race, and send the registration again at once.
 	reserved := min(a.Room.Reserved, a.Room.Available)
@@ -190,13 +178,7 @@ func (n *Node) tellState(e *Edge, repeat bool) {
 	case n.standing(0).Overdraft < budget.PriorityShare:
 		m.PriorityCredits = s.priority.share(now, e, s.list, a.Room.Available)
 	}
-	if repeat || m != e.state {
-		e.state = m
-		if count := n.clock.Told(); r.serving {
-			m.Clock, m.Lead, m.Skipped = count.Millis(), n.clock.OverDate().Milliseconds(), uint64(count.Skipped.Milliseconds())
-		}
-		e.send(m.Append(make([]byte, 0, 64)))
-	}
+	e.send(m.Append(make([]byte, 0, 64)))
 	n.tellLineup(e, r.serving)
 }
 
