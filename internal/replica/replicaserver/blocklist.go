@@ -57,7 +57,7 @@ func (s *server) saveBlocklist(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-r.unsaved:
-		case <-time.After(blocklistPeriod):
+		case <-time.After(periodic.UntilNext(blocklistPeriod)):
 		}
 	}
 }

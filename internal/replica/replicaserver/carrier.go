@@ -14,7 +14,7 @@ import (
 
 const (
 	carryPurpose = "harrowgate: a message between groups, version 1"
-	carryTick    = 25 * time.Millisecond
+	carryTick    = 50 * time.Millisecond
 	// carryQueue bounds the messages that wait to be checked. One more is dropped, and its sender asks again.
 	carryQueue = 2 * wire.MaxGroups
 )
