@@ -22,7 +22,9 @@ const (
 var age = steady.NewStopwatch()
 
 // UntilNext returns the time until the process's age is a multiple of period. Work that keeps to such times shares its wake-ups.
-func UntilNext(period time.Duration) time.Duration { return period - age.Elapsed()%period }
+func UntilNext(period time.Duration) time.Duration {
+	return period - (age.Elapsed()%period+period)%period // the age is negative under testing/synctest
+}
 
 // Every calls do at each multiple of period, until ctx ends. It leaves out the turns that pass meanwhile.
 func Every(ctx context.Context, period time.Duration, do func()) {
