@@ -307,27 +307,40 @@ func (s *server) clientTLS() *tls.Config {
 	return c
 }
 
+// tick moves a core's timers, and logs its changes of primary. A log that blocks holds up no tick.
 func tick(ctx context.Context, h *hub.Hub) {
-	primary, view, wentBack := -1, uint64(0), uint64(0)
-	h.Ticks.Every(ctx, func() {
-		now := h.Lock()
-		h.Core.Tick(now)
-		stats := h.Core.Uplink.Stats()
-		h.Unlock()
-		if stats.WentBack != wentBack {
-			wentBack = stats.WentBack
-			h.Log.Error("the replicas have gone back to an earlier state, as after a restore from old copies; following them", "view", stats.View)
+	type following struct {
+		primary        int
+		view, wentBack uint64
+	}
+	changes := make(chan following, 1)
+	go func() {
+		defer close(changes)
+		sent := following{primary: -1}
+		h.Ticks.Every(ctx, func() {
+			h.Core.Tick(h.Lock())
+			stats := h.Core.Uplink.Stats()
+			h.Unlock()
+			if now := (following{stats.Primary, stats.View, stats.WentBack}); now != sent && len(changes) == 0 {
+				sent = now
+				changes <- now
+			}
+		})
+	}()
+	last := following{primary: -1}
+	for now := range changes {
+		if now.wentBack != last.wentBack {
+			h.Log.Error("the replicas have gone back to an earlier state, as after a restore from old copies; following them", "view", now.view)
 		}
-		if stats.Primary == primary && stats.View == view {
-			return
+		switch {
+		case now.primary == last.primary && now.view == last.view:
+		case now.primary < 0:
+			h.Log.Warn("no primary", "last_view", now.view)
+		default:
+			h.Log.Info("following the primary", "primary", now.primary, "view", now.view)
 		}
-		primary, view = stats.Primary, stats.View
-		if primary < 0 {
-			h.Log.Warn("no primary", "last_view", view)
-		} else {
-			h.Log.Info("following the primary", "primary", primary, "view", view)
-		}
-	})
+		last = now
+	}
 }
 
 func (s *server) mostReplicas() (most int) {
