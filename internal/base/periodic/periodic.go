@@ -33,15 +33,15 @@ func Every(ctx context.Context, period time.Duration, do func()) {
 
 // Run is Every for work that returns its next period.
 func Run(ctx context.Context, period time.Duration, do func() (next time.Duration)) {
-	s := NewSleeper(ctx)
+	s := newSleeper(ctx)
 	defer s.close()
-	for s.Sleep(UntilNext(period)) {
+	for s.sleep(UntilNext(period)) {
 		period = do()
 	}
 }
 
-// A Sleeper chooses between the kernel's timer and Go's.
-type Sleeper struct {
+// A sleeper chooses between the kernel's timer and Go's.
+type sleeper struct {
 	ctx       context.Context
 	alarm     *alarm // nil if there is none to be had
 	timer     *time.Timer
@@ -49,23 +49,22 @@ type Sleeper struct {
 	busyUntil time.Duration
 }
 
-// NewSleeper returns one for one goroutine at a time. It holds a file until ctx ends.
-func NewSleeper(ctx context.Context) *Sleeper {
-	s := &Sleeper{ctx: ctx, timer: time.NewTimer(time.Hour), watch: steady.NewStopwatch()}
+func newSleeper(ctx context.Context) *sleeper {
+	s := &sleeper{ctx: ctx, timer: time.NewTimer(time.Hour), watch: steady.NewStopwatch()}
 	if !s.watch.Simulated() {
 		s.alarm = newAlarm(ctx)
 	}
 	return s
 }
 
-func (s *Sleeper) close() {
+func (s *sleeper) close() {
 	if s.timer.Stop(); s.alarm != nil {
 		s.alarm.close()
 	}
 }
 
-// Sleep waits for d, which must be positive, and reports whether the context goes on.
-func (s *Sleeper) Sleep(d time.Duration) bool {
+// sleep reports whether ctx goes on.
+func (s *sleeper) sleep(d time.Duration) bool {
 	if began := s.watch.Elapsed(); s.alarm != nil && began >= s.busyUntil && s.alarm.wait(d) {
 		if now := s.watch.Elapsed(); now > began+d+lateAfter {
 			s.busyUntil = now + busyFor

@@ -32,17 +32,17 @@ func TestRunKeepsToMultiplesOfEachPeriod(t *testing.T) {
 
 func TestASleepIsNeverShortAndEndsWithItsContext(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
-	s := NewSleeper(ctx)
+	s := newSleeper(ctx)
 	defer s.close()
 	for _, d := range []time.Duration{1, ms, 3 * ms, 1, 2 * ms} {
 		s.busyUntil = 0
-		if began := time.Now(); !s.Sleep(d) || time.Since(began) < d {
+		if began := time.Now(); !s.sleep(d) || time.Since(began) < d {
 			t.Errorf("a sleep of %v ended after %v", d, time.Since(began))
 		}
 	}
 	s.busyUntil = 0
 	time.AfterFunc(ms, cancel)
-	if s.Sleep(time.Hour) {
+	if s.sleep(time.Hour) {
 		t.Error("it goes on after its context")
 	}
 }

@@ -62,7 +62,7 @@ func TestAnOverflowCountsThoughItsBufferWasEmptiedBeforeTheNextCount(t *testing.
 	d, send := unreadDoor(t)
 	send(tooMany)
 	d.commands = new(Commands)
-	r := d.newReader(t.Context(), d.sockets, func(in *intake) *intake { in.count = 0; return in })
+	r := d.newReader(d.sockets, func(in *intake) *intake { in.count = 0; return in })
 	for behind := true; behind; {
 		behind = r.turn(0) > 0
 	}

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"corvale.example/harrowgate/internal/base/periodic"
 	"corvale.example/harrowgate/internal/base/steady"
 	"corvale.example/harrowgate/internal/edge/hub"
 )
@@ -32,14 +31,14 @@ const (
 // read takes the datagrams of all sockets until ctx ends.
 func (d *Door) read(ctx context.Context) {
 	defer context.AfterFunc(ctx, func() { _ = d.stop.Close() })()
-	alone := d.newReader(ctx, d.sockets, func(in *intake) *intake { d.serve(in); return in })
+	alone := d.newReader(d.sockets, func(in *intake) *intake { d.serve(in); return in })
 	var team *team
 	for ctx.Err() == nil {
 		if behind := alone.turn(-1); behind < overworked || runtime.GOMAXPROCS(0) == 1 {
 			continue
 		}
 		if team == nil {
-			team = d.newTeam(ctx)
+			team = d.newTeam()
 		}
 		for worked := shift; worked >= lightShift && ctx.Err() == nil; {
 			worked = team.work(ctx)
@@ -55,11 +54,11 @@ type team struct {
 	opened, spare chan *intake
 }
 
-func (d *Door) newTeam(ctx context.Context) *team {
+func (d *Door) newTeam() *team {
 	count := intakesPerSocket * len(d.sockets)
 	t := &team{door: d, opened: make(chan *intake, count), spare: make(chan *intake, count)}
 	for i := range d.sockets {
-		t.readers = append(t.readers, d.newReader(ctx, d.sockets[i:i+1], func(in *intake) *intake { t.opened <- in; return <-t.spare }))
+		t.readers = append(t.readers, d.newReader(d.sockets[i:i+1], func(in *intake) *intake { t.opened <- in; return <-t.spare }))
 	}
 	for range count - len(t.readers) {
 		t.spare <- &intake{batch: newBatch()}
@@ -108,7 +107,6 @@ type reader struct {
 	in      *intake
 	pass    func(opened *intake) (empty *intake)
 
-	sleeper   *periodic.Sleeper
 	lag       hub.Lag
 	pace      pace
 	expecting bool          // datagrams, so it need not wait for any
@@ -116,8 +114,8 @@ type reader struct {
 	worked    time.Duration
 }
 
-func (d *Door) newReader(ctx context.Context, sockets []*socket, pass func(*intake) *intake) *reader {
-	r := &reader{door: d, sockets: sockets, in: &intake{batch: newBatch()}, pass: pass, sleeper: periodic.NewSleeper(ctx), lag: hub.Lag{Hub: d.hub}, pace: pace{began: time.Now()}}
+func (d *Door) newReader(sockets []*socket, pass func(*intake) *intake) *reader {
+	r := &reader{door: d, sockets: sockets, in: &intake{batch: newBatch()}, pass: pass, lag: hub.Lag{Hub: d.hub}, pace: pace{began: time.Now()}}
 	for _, s := range sockets {
 		r.polled = append(r.polled, unix.PollFd{Fd: int32(s.FD()), Events: unix.POLLIN})
 	}
@@ -153,7 +151,7 @@ func (r *reader) turn(timeout int) (behind time.Duration) {
 	rest := r.door.rest(gap, r.behind)
 	r.behind, r.expecting = 0, total > 0 && rest > 0
 	if r.expecting {
-		r.nap(rest)
+		nap(rest)
 		r.lag.Rested(began.Add(worked+rest), time.Now())
 	} else if total == 1 {
 		runtime.Gosched() // the link's writer runs here at once, rather than wait for a thread to wake

@@ -38,7 +38,7 @@ func TestEachDatagramReachesTheCoreOnce(t *testing.T) {
 	for name, read := range map[string]func(context.Context, *Door){
 		"as the load decides": func(ctx context.Context, d *Door) { d.read(ctx) },
 		"through several shifts": func(ctx context.Context, d *Door) {
-			for readers := d.newTeam(t.Context()); ctx.Err() == nil; {
+			for readers := d.newTeam(); ctx.Err() == nil; {
 				readers.work(ctx)
 			}
 		},

@@ -55,10 +55,10 @@ func (d *Door) rest(gap, worked time.Duration) time.Duration {
 // timerStep is what Go's timers round up to in a process that is idle.
 const timerStep = time.Millisecond
 
-// nap prefers a timer, which costs less than a system call that blocks.
-func (r *reader) nap(d time.Duration) {
+// nap prefers Go's timers, which cost less than a system call that blocks.
+func nap(d time.Duration) {
 	if d >= timerStep/2 {
-		r.sleeper.Sleep(d)
+		time.Sleep(d)
 		return
 	}
 	timeout := unix.NsecToTimeval(d.Nanoseconds())
