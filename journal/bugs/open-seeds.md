@@ -7,7 +7,7 @@
 - **What the trace shows:** Replica 4 leads by 8.54 s, and replica 1 by 11.81 s. Replica 2 is outside the site, but its log ends at op 3079 both at 8.29 s and at 11.81 s, when the primary's ends at op 3137. So commits need one of the lossy replicas.
 - **Not known:** why replica 2 does not catch up, and whether the replicas or the oracle are at fault.
 
-Seeds 962003797 and 962039798 fail the same check at `b117ad05`, without a focus, by gaps of 2.78 and 2.58 s. They are not traced.
+Seeds 962003797, 962039798 and 962079143 fail the same check at `b117ad05`, without a focus, by gaps of 2.78, 2.58 and 2.80 s. They are not traced.
 
 ## A write is called late that was in time
 

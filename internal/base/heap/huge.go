@@ -12,6 +12,9 @@ import (
 // PreferHugePages covers this much of the heap at most, since Go may clear the buffer, and so use all of it. Less than the least is not worth having.
 const mostHugeBytes, leastHugeBytes = 1 << 30, 64 << 20
 
+// threadsReserve is address space for the threads that start meanwhile. With cgo, each may take a 64 MiB arena of the C library.
+const threadsReserve = 512 << 20
+
 // PreferHugePages asks for huge pages under the heap's next gibibyte, without
 // using any of it. A process that serves thousands of connections in turn
 // touches cold memory for each, and in a virtual machine the page walks and
@@ -27,7 +30,7 @@ func PreferHugePages() {
 	runtime.ReadMemStats(&heap)
 	used := vfs.Aligned(int(heap.HeapIdle), 1)
 	for size := mostHugeBytes; size >= leastHugeBytes; size /= 2 {
-		if hostGrants(2 * size) {
+		if hostGrants(2*size + threadsReserve) {
 			vfs.Aligned(size, 1) // A buffer this large comes with the advice.
 			runtime.KeepAlive(used)
 			runtime.GC() // The heap grows into what this frees, and the advice stays.
