@@ -14,6 +14,7 @@ import (
 	"corvale.example/harrowgate/internal/backup"
 	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/backup/catalog"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 // rewrite edits the stored catalog.
@@ -263,5 +264,41 @@ func TestASplitsChildWhoseCopyHasYetToReachTheSplitIsRestoredFromItsParent(t *te
 	err = errors.Join(r.Advance(t.Context(), w.archive(), plans[2], plans[2].Chain.Head), r.Close())
 	if split := w.splits.SplitOf(2).At; err != nil || r.Head().Last != split-1 {
 		t.Errorf("it ends at commit %d, and the split is %d: %v", r.Head().Last, split, err)
+	}
+}
+
+// A first copy begins with the entries that the group is about to delete.
+func TestOnlyEntriesThatAreDeletedAfterTheBackupBeganLeaveAGap(t *testing.T) {
+	for name, c := range map[string]struct {
+		checkpoint, outrunAt vsr.Op
+		gap                  bool
+	}{
+		"before the first checkpoint": {0, 10, false},
+		"after a checkpoint":          {5, 10, false},
+		"after it has caught up":      {0, 30, true},
+	} {
+		w := newWorld(t, 1)
+		g := w.groups[0]
+		for _, g := range w.groups {
+			for range 20 {
+				g.write(c.checkpoint)
+			}
+			g.checkpoint = c.checkpoint
+		}
+		g.outrunAt = c.outrunAt
+		w.round()
+		for range 20 {
+			g.write(0)
+		}
+		for range 4 {
+			w.round()
+		}
+		if all, _ := w.archive().Catalog(t.Context()); len(all.Of(0)) != 2 {
+			t.Fatalf("%s: the group should have outrun one copy: %s", name, all.Bytes())
+		}
+		err := w.archive().Replay(t.Context(), "", time.Time{}, time.Time{}, nil)
+		if (err != nil) != c.gap || g.report.GapFrom.IsZero() == c.gap {
+			t.Errorf("%s: a whole replay gives %v, and the group is told %+v", name, err, g.report)
+		}
 	}
 }

@@ -120,7 +120,7 @@ func (c *Copier) Round(ctx context.Context) (caughtUp bool, err error) {
 		err = cmp.Or(t.save(ctx), err)
 	}
 	saved := c.w.Catalog()
-	if gap := saved.Gap(c.group); !gap.From.IsZero() {
+	if gap := saved.SinceStart().Gap(c.group); !gap.From.IsZero() {
 		c.report.GapFrom, c.report.GapTo = gap.From, cmp.Or(gap.Through, pulse.Date, c.report.GapTo)
 	}
 	if c.report.Trouble = ""; err != nil {

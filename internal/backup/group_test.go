@@ -49,6 +49,7 @@ type group struct {
 	leads        dates.Leads
 	unmarked     bool // it logs no entry for a backup
 	secret       string
+	outrunAt     vsr.Op // a round ends before this entry, and the group then deletes all of its log
 
 	revoked, revokedCopied int // how many revocations it has, and had when the backup last said that it had caught up
 }
@@ -116,6 +117,10 @@ func (g *group) Entries(_ context.Context, from, through vsr.Op, take func([]vsr
 		return nil
 	} else if from < min(g.needs[g.head()], g.checkpoint+1) {
 		return moving.ErrLeftBehind
+	} else if from <= g.outrunAt && g.outrunAt <= through {
+		g.write(g.head())
+		g.checkpoint = g.head()
+		return take(g.log[from:g.outrunAt])
 	}
 	return take(g.log[from : through+1])
 }

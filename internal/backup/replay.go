@@ -128,6 +128,9 @@ func (a *Archive) replay(ctx context.Context, all *catalog.Catalog, prefix strin
 			return err
 		}
 	}
+	if since.IsZero() {
+		all = all.SinceStart()
+	}
 	var stretches []stretch
 	for group := range all.Groups {
 		if wanted := (catalog.Spans{{From: since, Through: until.Add(-1).Truncate(time.Millisecond)}}); !until.IsZero() && all.Unborn(group).Covers(wanted) {

@@ -55,6 +55,8 @@ type Group struct {
 	BornAt vsr.Op `json:"born_at,omitempty"`
 	// Predates says that this split is older than the backup, or than the times that it keeps. Its copy may then lack its first entries.
 	Predates bool `json:"predates,omitempty"`
+	// Began is the last entry that a group which is older than the backup had applied when its copy began. It is 0 once a chain has ended that was no false start.
+	Began vsr.Op `json:"began,omitempty"`
 	// Facts numbers the object that has its revocations, consumers' names and directory. It is 0 until there is one.
 	Facts int `json:"facts"`
 	// Reserved is the highest such number under which an object may have been sent.
@@ -101,6 +103,8 @@ type Chain struct {
 	// Confirmed is the time from which Undone, Rises and the bases' times are known to be right: see Rereading. If it is zero, none is.
 	Confirmed time.Time `json:"confirmed,omitzero"`
 	Damage    []Damage  `json:"damage,omitempty"`
+	// FalseStart says that the group deleted the next entries before its copy had any time since the backup began.
+	FalseStart bool `json:"false_start,omitempty"`
 
 	Bases     []Base   `json:"bases"` // oldest first
 	SinceBase int64    `json:"bytes_since_base"`
@@ -254,14 +258,28 @@ func (c *Catalog) Extend(group int, leads broker.Leads, steps []Step) {
 func (c *Catalog) Begin(group int, history [16]byte, seen Sighting, checkpoint vsr.Op) {
 	first := min(max(seen.Keep, 1), checkpoint+1)
 	ch := Chain{Number: c.NextChain, Group: group, History: history, First: first, Head: first - 1, Released: seen, Confirmed: always}
-	if last := c.Newest(group); last != nil {
+	if g, last := &c.Groups[group], c.Newest(group); last != nil {
 		ch.Undone = last.Undone
+		outrun := last.History == history && last.Head+1 < first
+		if last.FalseStart = outrun && g.Began > 0 && (last.Head < g.Began || !last.Restorable()); !last.FalseStart {
+			g.Began = 0
+		}
+	} else if c.Map.SplitOf(group) == nil || g.Predates {
+		g.Began = seen.Applied
 	}
 	c.Chains = slices.DeleteFunc(c.Chains, func(ch Chain) bool { return ch.Group == group && ch.Empty() })
 	if first == 1 {
 		ch.Bases = []Base{{Needs: 1, Ready: 1}}
 	}
 	c.Chains, c.NextChain = append(c.Chains, ch), c.NextChain+1
+}
+
+// SinceStart returns the catalog without its false starts. It shares all else with this one.
+// A first copy begins with the entries that its group is about to delete, and what it misses of those is no gap.
+func (c *Catalog) SinceStart() *Catalog {
+	since := *c
+	since.Chains = slices.DeleteFunc(slices.Clone(c.Chains), func(ch Chain) bool { return ch.FalseStart })
+	return &since
 }
 
 // Empty reports that it has no entry.
