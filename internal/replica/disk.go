@@ -151,6 +151,7 @@ func (n *Node) refusesAny(b *wire.Batch, s *budget.Standing) bool {
 func (n *Node) reach() int64 { return budget.Reserve(n.config.DiskBudget) / 8 }
 
 // appraise asks the broker what each command of a batch is worth, and then logs those that are worth their room.
+// A batch that finds the disk far from full is taken as writes would be, but for the commands that need no log.
 func (n *Node) appraise(from *Edge, b *wire.Batch) error {
 	t, kept, reach := n.term, *b, n.reach()
 	if err := from.addPeek(b); err != nil {
@@ -160,13 +161,27 @@ func (n *Node) appraise(from *Edge, b *wire.Batch) error {
 	if !kept.Control {
 		from.appraising++
 	}
+	s := n.standing(n.budget.unwritten)
+	roomy := kept.Control && !t.refusing && s.IsRoomy()
 	var worth []broker.Appraisal
-	n.host.Run(vsr.LaneApply, func() { worth = n.machine.broker.Appraise(kept.Commands, reach) }, func() {
+	n.host.Run(vsr.LaneApply, func() {
+		if roomy {
+			worth = n.machine.broker.Screen(kept.Commands)
+		} else {
+			worth = n.machine.broker.Appraise(kept.Commands, reach)
+		}
+	}, func() {
 		from.endPeek(&kept)
 		if !kept.Control {
 			from.appraising--
 		}
-		if n.term == t { // or else the edge sends it again when it hears of the next view
+		switch {
+		case n.term != t: // the edge sends it again when it hears of the next view
+		case roomy:
+			// That cannot flood the link, since as many bytes have just left it.
+			_ = n.divide(from, &kept, func(i int, _ *wire.Command) bool { return worth[i].Use != broker.NoUse })
+			n.propose()
+		default:
 			n.logAdmitted(from, &kept, worth)
 		}
 	})

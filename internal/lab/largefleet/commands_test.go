@@ -54,6 +54,7 @@ func BenchmarkFleetCommand(b *testing.B) {
 		}
 	})
 	status, order := &wire.FleetRequest{Op: wire.FleetStatus, ID: plan.ID}, m.random.Perm(len(names))
+	p.control = true
 	stage("hand-over", func() {
 		for from := 0; from < len(order); from += entryCommands {
 			if from%(100*entryCommands) == 0 {

@@ -40,6 +40,7 @@ type primary struct {
 	verdicts vsr.Op // are logged through here
 	buf      []byte
 	parts    [1]broker.Part
+	control  bool // its entries are made of control batches, which a primary first screens on the same lane
 
 	spent, pause time.Duration // on all entries, and on the slowest
 	late, wait   time.Duration // how far it is behind entries that fall due at rate, now and at worst
@@ -69,6 +70,9 @@ func (p *primary) commit(commands int, body func(dst []byte) (_ []byte, numbers 
 	}
 	p.head, p.parts[0] = e.Header, broker.Part{Size: int(e.Length), Answers: p.parts[0].Answers[:0]}
 	start := time.Now()
+	if p.control {
+		p.Screen(e.Body())
+	}
 	p.Apply(e, p.parts[:])
 	took := time.Since(start)
 	p.spent, p.pause, p.wait = p.spent+took, max(p.pause, took), max(p.wait, p.late+took)

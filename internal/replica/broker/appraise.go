@@ -8,8 +8,18 @@ import (
 
 // Appraise appraises each command, and changes nothing. A position holds the oldest part
 // of the log if it lies within about reach bytes of the oldest record that holds it.
-func (b *Broker) Appraise(commands []byte, reach int64) (list []Appraisal) {
-	readers := b.topicLog.Appraiser(reach)
+func (b *Broker) Appraise(commands []byte, reach int64) []Appraisal {
+	return b.appraise(commands, b.topicLog.Appraiser(reach))
+}
+
+// Screen finds the same commands to be of NoUse as Appraise does, and may give any other SomeUse.
+// That is all that a disk with room needs to know, and it is much quicker.
+func (b *Broker) Screen(commands []byte) []Appraisal {
+	return b.appraise(commands, b.topicLog.Screener())
+}
+
+func (b *Broker) appraise(commands []byte, readers topiclog.Appraiser) (list []Appraisal) {
+	list = make([]Appraisal, 0, 1+len(commands)/64)
 	for b.ahead.over(commands); b.next(); {
 		cmd, a := &b.entry.Command, Appraisal{Use: SomeUse}
 		var p wire.Position
@@ -18,7 +28,7 @@ func (b *Broker) Appraise(commands []byte, reach int64) (list []Appraisal) {
 		case b.entry.WellFormed:
 			a = b.appraiseSubmit(readers)
 		case cmd.Kind == wire.KindFleet || cmd.Kind == wire.KindHandOver:
-			a.Use = b.appraiseFleet()
+			a.Use = b.appraiseFleet(readers.Screens())
 		case cmd.Kind == wire.KindMQTTLease:
 			a.Use = b.appraiseMQTTLease()
 		case cmd.Kind == wire.KindKafka:

@@ -167,7 +167,7 @@ func (b *Broker) handOver(out *[]byte) {
 
 // appraiseFleet rates a command of either kind. Gateways must be able to read their commands
 // on a full disk, which that helps to empty, and an operator to call one off.
-func (b *Broker) appraiseFleet() Use {
+func (b *Broker) appraiseFleet(screening bool) Use {
 	if b.entry.Command.Kind == wire.KindFleet {
 		if call, wellFormed := fleetCall(b.entry); wellFormed && call.Op == wire.FleetCancel {
 			return Unblocks
@@ -179,6 +179,8 @@ func (b *Broker) appraiseFleet() Use {
 		return Frees
 	} else if reports {
 		return NoUse
+	} else if screening {
+		return SomeUse
 	}
 	for i := range list.Len() {
 		if b.fates.WouldChange(list.At(i)) {

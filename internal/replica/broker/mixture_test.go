@@ -48,7 +48,9 @@ func (m *mixture) step() {
 // run also has the command answered in each way that does without the log.
 func (m *mixture) run(cmd *wire.Command) {
 	commands := cmd.Append(nil)
-	m.Appraise(commands, 100)
+	if worth, screened := m.Appraise(commands, 100)[0].Use, m.Screen(commands)[0].Use; (worth == NoUse) != (screened == NoUse) {
+		panic(fmt.Sprintf("a command of kind %d has use %d when it is appraised, and %d when it is screened", cmd.Kind, worth, screened))
+	}
 	m.Peek(m.Probe(nil, commands), commands)
 	m.commitEntry(commands)
 }

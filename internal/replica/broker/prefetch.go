@@ -27,11 +27,12 @@ type lookahead struct {
 	sure    bool // they were scouted, so their names have been compared
 	tags    flat.Lookups
 	readers []uint64 // the hashes of the gateways that use their positions
+	logged  bool     // the commands are an entry's, so they may confirm fleet commands
 }
 
 // start begins an entry, with its agenda if it was decoded ahead.
 func (a *lookahead) start(e *vsr.Entry, decoded *agenda) {
-	a.group, a.later = nil, nil
+	a.group, a.later, a.logged = nil, nil, true
 	if decoded == nil {
 		a.walk.Start(e)
 		return
@@ -43,7 +44,7 @@ func (a *lookahead) start(e *vsr.Entry, decoded *agenda) {
 // over is start for commands that are in no entry.
 func (a *lookahead) over(commands []byte) {
 	a.walk.Over(commands, 1, math.MaxUint64)
-	a.group, a.later = nil, nil
+	a.group, a.later, a.logged = nil, nil, false
 }
 
 // next moves b.entry.Step to the next command, if there is one.
@@ -90,7 +91,7 @@ func (b *Broker) prefetchGroup() {
 			table.Expect(tablehook.WillClose, key, 0)
 		case s.Command.Kind == wire.KindPosition && s.Command.Gateway:
 			a.readers = append(a.readers, topiclog.Hash(s.Command.Name))
-			if b.fates.Awaits() {
+			if a.logged && b.fates.Awaits() {
 				b.fates.ExpectReader(wire.ReaderOf(*key))
 			}
 		case s.WellFormed && s.Submit.Session == 0:

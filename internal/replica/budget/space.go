@@ -41,6 +41,9 @@ type Standing struct {
 	Now     time.Duration
 }
 
+// IsRoomy reports whether a [Ration] is far from refusing any command that is of some use.
+func (s *Standing) IsRoomy() bool { return !s.Full && !s.IsTight() && s.Leeway == health.Ample }
+
 // reaches reports whether a file system is within its reserve, and a share of some reserve is used.
 func (s *Standing) reaches(share float64) bool {
 	return s.Leeway != health.Ample && s.Overdraft >= share

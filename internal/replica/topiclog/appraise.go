@@ -76,7 +76,14 @@ type Appraiser struct {
 	// A position holds the oldest part of the log if it lies within about reach bytes
 	// of the oldest record that holds it, and so within the first near bytes of the log.
 	near, reach int64
+	screens     bool
 }
+
+// Screener returns an Appraiser that only tells NoUse from the rest.
+func (st *State) Screener() Appraiser { return Appraiser{st: st, screens: true} }
+
+// Screens reports whether r is from Screener.
+func (r Appraiser) Screens() bool { return r.screens }
 
 // Appraiser returns one that is valid until the next entry is applied.
 func (st *State) Appraiser(reach int64) Appraiser {
@@ -87,9 +94,25 @@ func (st *State) Appraiser(reach int64) Appraiser {
 
 // Position rates an operation on a position.
 func (r Appraiser) Position(p *wire.Position) Appraisal {
+	if r.screens {
+		return Appraisal{Use: r.screen(p)}
+	}
 	a := r.position(p)
 	a.Optional = p.Optional && r.st.ownPosition(p) != nil // any other's sender must learn why it fails
 	return a
+}
+
+func (r Appraiser) screen(p *wire.Position) Use {
+	if r.st.entry.Format.Has(rule.ReleaseByTopic) && r.st.needsNoLog(r.st.ownPosition(p), p) {
+		return NoUse
+	}
+	return SomeUse
+}
+
+// needsNoLog reports whether an operation on a position, which is nil if its sender has none, is of NoUse.
+func (st *State) needsNoLog(c *consumer, p *wire.Position) bool {
+	// DecodePosition says when there is no name.
+	return len(p.Name) == 0 || c != nil && p.Op == wire.PositionAdvance && p.Commit != 0 && st.isSettled(c, p)
 }
 
 // Reader rates a step that the running command's credential must take before it can read.
@@ -177,8 +200,8 @@ func (r Appraiser) position(p *wire.Position) Appraisal {
 	}
 	c := r.st.ownPosition(p)
 	switch {
-	case len(p.Name) == 0:
-		return Appraisal{Use: NoUse} // see DecodePosition
+	case r.st.needsNoLog(c, p):
+		return Appraisal{Use: NoUse}
 	case c == nil && r.namesPin(p):
 		return Appraisal{Use: Unblocks}
 	case c == nil:
@@ -187,8 +210,6 @@ func (r Appraiser) position(p *wire.Position) Appraisal {
 			r.noteNewPrefix(&a, p.Prefix)
 		}
 		return a
-	case p.Op == wire.PositionAdvance && p.Commit != 0 && r.st.isSettled(c, p):
-		return Appraisal{Use: NoUse}
 	}
 	a, isNear := Appraisal{Use: SomeUse}, r.bytesAt(c.position) <= r.near || r.mayUnblockTrimming(c)
 	// Only the log can say for certain where a position is.
