@@ -3,13 +3,14 @@ package heap
 
 import (
 	"runtime"
+	"strings"
 	"syscall"
+	"unsafe"
 
 	"corvale.example/harrowgate/internal/base/flat"
-	"corvale.example/harrowgate/internal/base/vfs"
 )
 
-// PreferHugePages covers this much of the heap at most, since Go may clear the buffer, and so use all of it. Less than the least is not worth having.
+// PreferHugePages covers this much of the heap at most. Less than the least is not worth having.
 const mostHugeBytes, leastHugeBytes = 1 << 30, 64 << 20
 
 // threadsReserve is address space for the threads that start meanwhile. With cgo, each may take a 64 MiB arena of the C library.
@@ -25,18 +26,22 @@ const threadsReserve = 512 << 20
 // strict overcommit. So this takes at most half of what the host is seen to grant.
 func PreferHugePages() {
 	flat.OnGrowth = adviseAround
-	// Go clears all of a new buffer if any of its memory has been used before. So a smaller one takes that memory first.
-	var heap runtime.MemStats
-	runtime.ReadMemStats(&heap)
-	used := vfs.Aligned(int(heap.HeapIdle), 1)
 	for size := mostHugeBytes; size >= leastHugeBytes; size /= 2 {
 		if hostGrants(2*size + threadsReserve) {
-			vfs.Aligned(size, 1) // A buffer this large comes with the advice.
-			runtime.KeepAlive(used)
+			adviseAround(untouched(size), uintptr(size))
 			runtime.GC() // The heap grows into what this frees, and the advice stays.
 			return
 		}
 	}
+}
+
+// untouched grows the heap by a buffer that is garbage at once, and returns its address. The built-in
+// make would clear all of it whenever its first page had been used before. A Builder clears nothing.
+func untouched(size int) uintptr {
+	var b strings.Builder
+	b.Grow(size)
+	b.WriteByte(0)
+	return uintptr(unsafe.Pointer(unsafe.StringData(b.String())))
 }
 
 func hostGrants(size int) bool {
