@@ -2,6 +2,7 @@ package consumer
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -93,4 +94,28 @@ func TestAWorkerThatTheParentHasFencedTakesNothingFromTheChild(t *testing.T) {
 	if batch, group, ok, err := m.Take(0); ok || !errors.Is(err, ErrFenced) {
 		t.Errorf("it was given group %d's batch after %d, with the error %v", group, batch.After, err)
 	}
+}
+
+// From manyGroups on, a consumer has no room for stretches.
+func TestAConsumerThatIsFarBehindReadsOnAfterTheSplitThatEndsItsStretches(t *testing.T) {
+	places := slices.Repeat([]wire.Place{{After: 10}}, manyGroups-1)
+	m := NewMerge(Config{KeepAlive: time.Minute, Edges: 1, StretchBytes: 100, Random: func() uint64 { return 0 }}, places, true)
+	m.Start()
+	record := (&wire.Record{Commit: 11, Topic: []byte("t"), Credential: []byte("c"), Payload: make([]byte, 100)}).AppendStamped(nil)
+	answerAndTake := func(through wire.Commit) {
+		t.Helper()
+		positionsSent(m.Core(0), 0)
+		d := wire.Delivery{ID: m.Core(0).tracks[0].expected, Result: wire.OK, Through: through, Head: 1000, Count: 1, Data: record}
+		m.Core(0).Receive(0, 0, d.Append(nil))
+		if batch, _, ok, err := m.Take(0); !ok || batch.Through != through {
+			t.Fatalf("the records through %d were not given: %v", through, err)
+		}
+	}
+	answerAndTake(20)
+	m.Core(0).Receive(0, 0, (&wire.Groups{Count: manyGroups, Origins: []wire.Origin{{Parent: 1, At: 100}}}).Append(nil))
+	m.Step(0)
+	if _, _, ok, err := m.Take(0); ok || err != nil || m.Groups() != manyGroups {
+		t.Fatalf("with %d groups, it gave a batch or the error %v", m.Groups(), err)
+	}
+	answerAndTake(25)
 }
