@@ -114,6 +114,40 @@ func TestAWholeReplayOfABackupThatBeganAfterASplitIsInOrder(t *testing.T) {
 	}
 }
 
+// Here they have all been read, so the new group has kept none.
+func TestAWholeReplayHasNoHoleInTheRecordsOfAGatewayThatMoved(t *testing.T) {
+	c, to := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: 32 * config.MiB}), t.TempDir()
+	var writes []func(string)
+	for g := range 8 {
+		name := fmt.Sprint("meter", g)
+		meter := c.client(name, 1)
+		writes = append(writes, func(step string) { c.publish(meter, "t", name+":"+step) })
+	}
+	write := func(step string) {
+		for _, w := range writes {
+			w(step)
+		}
+	}
+	write("1")
+	c.resize("split 0")
+	write("2")
+	c.command(argv("consume t --name billing --timeout 50s"))
+	c.outlastEntries(1)
+	write("3")
+	c.command([]string{"backup", "--to", to, "--timeout", "50s"})
+	got := map[string]string{}
+	for record := range strings.FieldsSeq(c.command(argv("consume t --from " + to))) {
+		name, step, _ := strings.Cut(record, ":")
+		got[name] += step
+	}
+	for g := range writes {
+		name := fmt.Sprint("meter", g)
+		if stayed := wire.Owner(c.Config.Map(), name) == 0; got[name] == "" || !strings.HasSuffix("123", got[name]) || stayed && got[name] != "123" {
+			t.Errorf("of %s it replays %q", name, got[name])
+		}
+	}
+}
+
 func TestTheFirstBackupOfARestoredClusterHasNoGap(t *testing.T) {
 	c, from, to := start(t, local.Options{Replicas: 3, Edges: 1}), t.TempDir(), t.TempDir()
 	stored := c.store("kept", 1)

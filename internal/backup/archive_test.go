@@ -302,3 +302,21 @@ func TestOnlyEntriesThatAreDeletedAfterTheBackupBeganLeaveAGap(t *testing.T) {
 		}
 	}
 }
+
+func TestNoReplayReadsToTheEndWhileAParentsCopyEndsBeforeItsSplit(t *testing.T) {
+	w := newWorld(t, 1)
+	w.round()
+	since := w.now
+	w.split(0)
+	for _, down := range []bool{true, false} {
+		w.groups[0].down = down
+		for range 3 {
+			w.round()
+		}
+		for _, since := range []time.Time{{}, since} {
+			if err := w.archive().Replay(t.Context(), "", since, time.Time{}, nil); (err != nil) != down || down && !strings.Contains(err.Error(), "ends before the split") {
+				t.Errorf("with the parent down (%v), a replay since %v gives %v", down, since, err)
+			}
+		}
+	}
+}

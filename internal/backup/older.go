@@ -17,46 +17,95 @@ import (
 // A backup can have records that are older than its copy of the log which stored them. They were unread, so
 // the group has kept them in later entries, or a split's child has not deleted its parent's entries.
 
-// replayOlder gives those that one group stored before its first stretch. Each is in the copy of that group, or of one that has split from it.
-func (a *Archive) replayOlder(ctx context.Context, m *wire.Map, firsts map[int]stretch, writer int, prefix string, until time.Time, take func(Batch) error) error {
-	s := firsts[writer]
-	if s.from <= 1 {
-		return nil
-	}
-	begin := func(s stretch) (wire.Commit, error) {
+// beginnings say where each group's part of a whole replay begins.
+type beginnings struct {
+	m      *wire.Map
+	firsts map[int]stretch
+	logged map[int]wire.Commit // from this number on, a group's stretches give every record
+	// late are the groups whose copies begin after the splits that made them. What such a group deleted before
+	// then is missing from its gateways' records, so none of their earlier ones is given, unless it is still unread.
+	late []int
+}
+
+func (a *Archive) findBeginnings(ctx context.Context, m *wire.Map, stretches []stretch) (*beginnings, error) {
+	b := &beginnings{m: m, firsts: map[int]stretch{}, logged: map[int]wire.Commit{}}
+	for _, s := range stretches {
+		group := s.chain.Group
+		if _, later := b.firsts[group]; later {
+			continue
+		}
+		if b.firsts[group] = s; s.from <= 1 {
+			continue
+		}
 		first, err := chainLog{ctx, a, s.chain}.Read(s.from, 1)
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
-		return first[0].First(), nil
+		if b.logged[group] = first[0].First(); s.inherited != 0 && b.logged[group] > s.inherited+1 {
+			b.late = append(b.late, group)
+		}
 	}
-	logged, err := begin(s) // from this number on, its stretches give every record
-	if err != nil || logged <= s.inherited+1 {
-		return err
+	return b, nil
+}
+
+// keeper returns the group with whose copy a record's gateway begins: the last late one that it moved to after a group wrote the record, or else that group.
+func (b *beginnings) keeper(writer int, r *wire.Record) int {
+	if len(b.late) == 0 {
+		return writer
 	}
-	give := func(b Batch) error {
-		b.Records = slices.DeleteFunc(b.Records, func(r wire.Record) bool {
-			return r.Commit <= s.inherited || r.Commit >= logged || m.Writer(b.Group, r.Commit) != writer || !until.IsZero() && r.Time >= until.UnixNano()
-		})
-		if len(b.Records) == 0 {
+	for owner := b.m.Count() - 1; owner > writer; owner-- {
+		if b.m.Writer(owner, r.Commit) != writer || !(wire.Ownership{Map: b.m, Group: owner}).Serves(r.Commit, r.Credential, r.Topic) {
+			continue
+		}
+		for ; owner != writer; owner = b.m.SplitOf(owner).Parent {
+			if slices.Contains(b.late, owner) {
+				return owner
+			}
+		}
+	}
+	return writer
+}
+
+// unbroken wraps take for a group's stretches, so that it gets no record after which some of the same gateway are missing.
+func (b *beginnings) unbroken(take func(Batch) error) func(Batch) error {
+	return func(batch Batch) error {
+		batch.Records = slices.DeleteFunc(batch.Records, func(r wire.Record) bool { return b.keeper(batch.Group, &r) != batch.Group })
+		if len(batch.Records) == 0 {
 			return nil
 		}
-		b.Group = writer // a record keeps the group that stored it
-		return take(b)
+		return take(batch)
 	}
-	for holders := []stretch{s}; len(holders) > 0; holders = holders[1:] {
-		holder := holders[0].chain.Group
-		first, err := begin(holders[0])
-		if err != nil {
-			return err
+}
+
+// replayOlder gives the unread records of one group that its stretches do not. Each is in the copy of that group, or of one that has split from it.
+func (a *Archive) replayOlder(ctx context.Context, from *beginnings, writer int, prefix string, until time.Time, take func(Batch) error) error {
+	m, inherited := from.m, from.firsts[writer].inherited
+	keepers := slices.DeleteFunc(slices.Clone(from.late), func(late int) bool { return late == writer || m.Writer(late, inherited+1) != writer })
+	if from.logged[writer] > inherited+1 {
+		keepers = append(keepers, writer)
+	}
+	for _, keeper := range keepers {
+		give := func(b Batch) error {
+			b.Records = slices.DeleteFunc(b.Records, func(r wire.Record) bool {
+				return m.Writer(b.Group, r.Commit) != writer || from.keeper(writer, &r) != keeper ||
+					keeper == writer && r.Commit >= from.logged[writer] || !until.IsZero() && r.Time >= until.UnixNano()
+			})
+			if len(b.Records) == 0 {
+				return nil
+			}
+			b.Group = writer // a record keeps the group that stored it
+			return take(b)
 		}
-		known, err := a.replayHeld(ctx, m, holders[0], first-1, prefix, func(b Batch) error { b.Group = holder; return give(b) })
-		if err != nil {
-			return err
-		}
-		for child := range known { // a copy from before a split has itself given all that the child inherited
-			if next, copied := firsts[child]; copied && m.SplitOf(child) != nil && m.SplitOf(child).Parent == holder {
-				holders = append(holders, next)
+		for holders := []int{keeper}; len(holders) > 0; holders = holders[1:] {
+			holder := holders[0]
+			known, err := a.replayHeld(ctx, m, from.firsts[holder], max(from.logged[holder], 1)-1, prefix, func(b Batch) error { b.Group = holder; return give(b) })
+			if err != nil {
+				return err
+			}
+			for child := range known { // a copy from before a split has itself given all that the child inherited
+				if _, copied := from.firsts[child]; copied && m.SplitOf(child) != nil && m.SplitOf(child).Parent == holder && !slices.Contains(from.late, child) {
+					holders = append(holders, child)
+				}
 			}
 		}
 	}

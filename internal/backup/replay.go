@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"slices"
 	"time"
 
 	"corvale.example/harrowgate/internal/backup/bucket"
@@ -140,19 +139,25 @@ func (a *Archive) replay(ctx context.Context, all *catalog.Catalog, prefix strin
 		if err != nil {
 			return err
 		}
+		if split := all.Map.SplitOf(group); split != nil && until.IsZero() && all.Newest(split.Parent).Commit < split.At {
+			return fmt.Errorf("the backup lacks some of that time; its copy of group %d ends before the split that made group %d, so run the backup again, or give --until", split.Parent, group)
+		}
 		stretches = append(stretches, s...)
 	}
-	firsts := map[int]stretch{}
-	for _, s := range slices.Backward(stretches) {
-		firsts[s.chain.Group] = s
+	from := new(beginnings)
+	if since.IsZero() {
+		var err error
+		if from, err = a.findBeginnings(ctx, all.Map, stretches); err != nil {
+			return err
+		}
 	}
 	for _, s := range stretches { // a parent's come before its child's
-		if since.IsZero() && s == firsts[s.chain.Group] {
-			if err := a.replayOlder(ctx, all.Map, firsts, s.chain.Group, prefix, until, take); err != nil {
+		if s == from.firsts[s.chain.Group] {
+			if err := a.replayOlder(ctx, from, s.chain.Group, prefix, until, take); err != nil {
 				return err
 			}
 		}
-		if err := a.replayStretch(ctx, s, prefix, since, until, take); err != nil {
+		if err := a.replayStretch(ctx, s, prefix, since, until, from.unbroken(take)); err != nil {
 			return err
 		}
 	}
