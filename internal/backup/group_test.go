@@ -113,11 +113,12 @@ func (g *group) State(context.Context) (moving.State, error) {
 }
 
 func (g *group) Entries(_ context.Context, from, through vsr.Op, take func([]vsr.Entry) error) error {
-	if from > through {
+	switch {
+	case from > through:
 		return nil
-	} else if from < min(g.needs[g.head()], g.checkpoint+1) {
+	case from < min(g.needs[g.head()], g.checkpoint+1):
 		return moving.ErrLeftBehind
-	} else if from <= g.outrunAt && g.outrunAt <= through {
+	case from <= g.outrunAt && g.outrunAt <= through:
 		g.write(g.head())
 		g.checkpoint = g.head()
 		return take(g.log[from:g.outrunAt])
