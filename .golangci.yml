@@ -59,6 +59,8 @@ linters:
             - "**/internal/replica/logread/*.go"
             - "**/internal/replica/views/*.go"
             - "**/internal/backup/catalog/*.go"
+            - "**/internal/archive/{blocks,volume}/*.go"
+            - "**/internal/replica/{archived,coldlog}/*.go"
             - "**/internal/replica/fetches/*.go"
             - "**/internal/replica/budget/*.go"
             - "**/internal/replica/capacity/*.go"
@@ -107,7 +109,7 @@ linters:
           files:
             - "**/client/**"
             - "**/session/**"
-            - "**/internal/{backup,base,proto,replica,edge,gateway,ops,sink}/**"
+            - "**/internal/{archive,backup,base,proto,replica,edge,gateway,ops,sink}/**"
             - "!$test"
           deny:
             - { pkg: corvale.example/harrowgate/internal/lab, desc: the product does not depend on its test tooling }

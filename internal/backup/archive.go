@@ -247,11 +247,9 @@ func (a *Archive) EntriesThrough(ctx context.Context, chain *catalog.Chain, from
 		var last vsr.Header
 		for entries, err := range ahead(ctx, a.pieces(ctx, chain, from, through)) {
 			if err == nil {
-				first, end := &entries[0], &entries[len(entries)-1]
-				if last.Op != 0 && first.Op == last.Op+1 && first.Parent != last.Sum || end.Op == chain.Head && end.Sum != chain.HeadSum {
-					entries, err = nil, damaged(describeEntries(chain, first.Op, end.Op), errors.New("it is of another log"))
+				if err = checkLink(chain, &last, entries); err != nil {
+					entries = nil
 				}
-				last = end.Header
 				a.progress.add(len(entries))
 			}
 			if !yield(entries, err) {

@@ -11,11 +11,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"corvale.example/harrowgate/internal/archive/volume"
 	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/archived"
 	"corvale.example/harrowgate/internal/replica/blocklist"
 	"corvale.example/harrowgate/internal/replica/moving"
 	"corvale.example/harrowgate/internal/replica/past"
@@ -76,6 +78,10 @@ type Copier struct {
 
 	testified wire.Commit // the Pulse.Skipped that the copy has been compared with
 	baseWaits bool        // as of the last round: see catalog.Chain.BaseWaits
+
+	binding     binding
+	volumeBytes int64          // 0 before format 7
+	needs       archived.Needs // as of the last round that succeeded, so a stored catalog has its claims
 }
 
 type replicaSet struct {
@@ -115,11 +121,18 @@ func (c *Copier) Round(ctx context.Context) (caughtUp bool, err error) {
 	if err == nil {
 		err = c.storeRevoked(ctx, t, operator)
 	}
-	if err == nil {
+	if c.needs = (archived.Needs{}); err == nil {
 		err = c.copyLog(ctx, t, &pulse)
-		err = cmp.Or(t.save(ctx), err)
+		var needs archived.Needs
+		if err == nil { // so the newest chain is of the pulse's log
+			needs = c.noteClaims(t, &pulse)
+		}
+		if err = cmp.Or(t.save(ctx), err); err == nil {
+			c.needs = needs
+		}
 	}
 	saved := c.w.Catalog()
+	c.binding.bind(cmp.Or(saved.Newest(c.group), new(catalog.Chain)), c.volumeBytes, cmp.Or(pulse.Date, c.binding.opened))
 	if gap := saved.SinceStart().Gap(c.group); !gap.From.IsZero() {
 		c.report.GapFrom, c.report.GapTo = gap.From, cmp.Or(gap.Through, pulse.Date, c.report.GapTo)
 	}
@@ -149,7 +162,17 @@ func (c *Copier) askPrimary(ctx context.Context) (admin.Pulse, error) {
 		if c.follows {
 			query.Report = &c.report
 		}
+		labels := c.binding.offers()
+		if c.needs.Since != 0 && len(labels) > 0 {
+			query.Offer = &admin.Offer{Store: c.report.To, Since: c.needs.Since}
+			for i := range labels {
+				query.Offer.Labels = append(query.Offer.Labels, labels[i].Append(nil))
+			}
+		}
 		pulse, history, err := c.source.Pulse(ctx, query)
+		if pulse.Offered {
+			c.binding.offered(labels)
+		}
 		if err == nil && len(pulse.Names) > 0 {
 			c.facts = 0
 			c.names, err = past.ParseNames(pulse.Names)
@@ -163,6 +186,9 @@ func (c *Copier) askPrimary(ctx context.Context) (admin.Pulse, error) {
 		}
 		if pulse.Format.Has(rule.NumberedCatalogs) {
 			c.w.switched.Store(true)
+		}
+		if c.volumeBytes = 0; pulse.Format.Has(rule.Volumes) {
+			c.volumeBytes = cmp.Or(pulse.VolumeBytes, archived.MaxVolumeBytes)
 		}
 		if key := keyOf(pulse.Secret); key != c.key {
 			c.key, c.signed = key, 0
@@ -260,6 +286,7 @@ type upload struct {
 	catalog.Piece
 	steps  []catalog.Step
 	stored bool
+	packed *volume.Piece // from format 7 on
 }
 
 // extend copies no entry beyond the pulse, whose leads might not date it.
@@ -269,21 +296,27 @@ func (c *Copier) extend(ctx context.Context, t *term, pulse *admin.Pulse) error 
 	if chain.Spoilt() || !chain.LeadsTo(c.tapped.history, vsr.Op(pulse.Op), pulse.Commit) {
 		return errChainEnds
 	}
+	c.binding.goOnFrom(&chain)
 	storing, running := errgroup.WithContext(ctx)
 	size, atOnce := c.w.pace.batch()
 	storing.SetLimit(atOnce)
 	var uploads []*upload
-	var contents []byte
+	batch, inBlocks := batcher{size: int(min(int64(size), cmp.Or(c.volumeBytes, int64(size))))}, c.volumeBytes > 0
 	next, began := new(upload), time.Now()
 	send := func() {
-		u, data := next, contents
+		u, data := next, batch.bytes
 		if len(data) == 0 {
 			return
 		}
-		u.Chain, u.First, u.Last = chain.Number, u.steps[0].Op, u.steps[len(u.steps)-1].Op
-		uploads, next, contents = append(uploads, u), new(upload), nil
-		storing.Go(func() error {
-			err := t.put(ctx, u.Name(), data)
+		u.Chain, u.Group, u.First, u.Last = chain.Number, c.group, u.steps[0].Op, u.steps[len(u.steps)-1].Op
+		uploads, next = append(uploads, u), new(upload)
+		entries := batch.take()
+		storing.Go(func() (err error) {
+			if inBlocks {
+				u.packed, err = t.putEntries(ctx, u.Piece, entries)
+			} else {
+				err = t.put(ctx, u.Name(), data)
+			}
 			u.stored = err == nil
 			return err
 		})
@@ -297,11 +330,11 @@ func (c *Copier) extend(ctx context.Context, t *term, pulse *admin.Pulse) error 
 			if date, dated := pulse.Leads.Date(&e.Header); dated && date.After(next.Latest) {
 				next.Latest = date
 			}
-			chain.Head, chain.HeadSum, next.steps, contents = e.Op, e.Sum, append(next.steps, catalog.StepOf(e)), append(contents, e.Bytes...)
-			if len(contents) >= size {
+			chain.Head, chain.HeadSum, next.steps = e.Op, e.Sum, append(next.steps, catalog.StepOf(e))
+			if batch.add(e) {
 				send()
 			}
-			if len(contents) == 0 && time.Since(began) > roundSpan {
+			if len(batch.bytes) == 0 && time.Since(began) > roundSpan {
 				return errRoundIsOver
 			}
 		}
@@ -317,6 +350,9 @@ func (c *Copier) extend(ctx context.Context, t *term, pulse *admin.Pulse) error 
 	err = cmp.Or(storing.Wait(), err)
 	for ; len(uploads) > 0 && uploads[0].stored; uploads = uploads[1:] {
 		t.change(func(all *catalog.Catalog) { all.Extend(c.group, pulse.Leads, uploads[0].steps) })
+		if inBlocks {
+			c.binding.pending = append(c.binding.pending, uploads[0].packed)
+		}
 	}
 	t.look(func(all *catalog.Catalog) { chain = *all.Newest(c.group) })
 	if err == nil && chain.Head == vsr.Op(pulse.Op) && pulse.Date.Sub(chain.Through) >= 2*markAfter {
@@ -374,7 +410,7 @@ func (w *Writer) copyBase(ctx context.Context, chain int, tap Tap) error {
 	}
 	t.change(func(all *catalog.Catalog) {
 		if ch := all.Chain(chain); ch != nil && ch == all.Newest(ch.Group) {
-			ch.AddBase(base, catalog.Sighting{Applied: state.Applied, Keep: state.Keep})
+			ch.AddBase(base, catalog.Sighting{Applied: state.Applied, Keep: state.Keep}, all.Groups[ch.Group].Archive)
 		}
 	})
 	return t.save(ctx)

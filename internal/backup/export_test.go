@@ -1,6 +1,12 @@
 package backup
 
-import "corvale.example/harrowgate/internal/backup/catalog"
+import (
+	"encoding/json"
+
+	"corvale.example/harrowgate/internal/archive/volume"
+	"corvale.example/harrowgate/internal/backup/bucket"
+	"corvale.example/harrowgate/internal/backup/catalog"
+)
 
 // SetPieceBytes has a writer make small objects.
 func (w *Writer) SetPieceBytes(n int) { w.pace = newPace(n) }
@@ -22,3 +28,13 @@ var (
 	ParseFacts = parseFacts
 	FactsBytes = Facts.bytes
 )
+
+// SetShape has a writer make volumes of small parts.
+func (w *Writer) SetShape(s volume.Shape) { w.shape = s }
+
+// DamageReport returns the object that Archive.Report stores for some damage.
+func DamageReport(d catalog.Damage) []byte {
+	text, _ := json.Marshal(findings{Damage: []catalog.Damage{d}})
+	sealed, _ := bucket.Seal(catalog.DamageName, text)
+	return sealed
+}

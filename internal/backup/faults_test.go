@@ -544,7 +544,7 @@ func FuzzParse(f *testing.F) {
 	f.Add([]byte(`{"version":1,"groups":[{},{}],"map":{"Roots":1,"Splits":[{}]},"next_chain":1,"chains":[{"first":1,"bases":[{"needs":1}]}]}`))
 	f.Fuzz(func(_ *testing.T, data []byte) {
 		_, _ = backup.ParseFacts(data)
-		new(catalog.Catalog).IsGarbage(string(data))
+		new(catalog.Catalog).Keeper().IsGarbage(string(data))
 		catalog.ParseEdition(string(data))
 		if all, err := catalog.Parse(data); err == nil {
 			_, _ = all.Plans(time.Time{})

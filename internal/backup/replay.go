@@ -256,12 +256,17 @@ func (a *Archive) replayStretch(ctx context.Context, s stretch, prefix string, s
 	_, lastRise, _ := s.chain.RisesWith(catalog.Span{From: since, Through: until})
 	begun := since.IsZero() // once it has, no record is too old, since the date can fall
 	var undated bool        // records of format 1 have come, and no time since
-	for batch, err := range Records(state, a.Entries(ctx, s.chain, min(s.from, base.Op+1)), prefix) {
+	entries := a.Entries(ctx, s.chain, min(s.from, base.Op+1))
+	// The state must apply all that follows it. And where the date falls, any entry may be the one that begins or ends the time.
+	if prefix != "" && s.from <= base.Op && (len(s.chain.Rises) <= 1 || since.IsZero() && until.IsZero()) {
+		entries = a.entriesOf(ctx, s.chain, s.from, base.Op, prefix, state)
+	}
+	for batch, err := range Records(state, entries, prefix) {
 		date, dated := s.chain.Leads.Date(&batch.Entry)
 		ended := dated && !until.IsZero() && !date.Before(until)
 		if err == nil && undated && dated && (ended || !begun && !date.Before(since)) {
 			return fmt.Errorf("the records from before %s have no times, since release 0.1.0 stored them; give a later --since, or none and a later --until", date.Format(catalog.TimeLayout))
-		} else if err != nil || ended && batch.Entry.Op >= lastRise.First {
+		} else if err != nil || batch.Entry.Op > s.through || ended && batch.Entry.Op >= lastRise.First {
 			return err
 		}
 		undated = !dated && (undated || len(batch.Records) > 0)

@@ -161,8 +161,9 @@ func pause(ctx context.Context, d time.Duration) error { return moving.SystemClo
 // copyGroup runs a copier's rounds, and calls back after each.
 func (j Job) copyGroup(ctx context.Context, c *Copier, afterRound func()) error {
 	defer c.Close()
-	rounds, bases := j.troubleOf(fmt.Sprint("copying group ", c.group)), j.troubleOf(fmt.Sprint("copying a checkpoint of group ", c.group))
-	var basing chan error
+	rounds := j.troubleOf(fmt.Sprint("copying group ", c.group))
+	basing := sideTask{trouble: j.troubleOf(fmt.Sprint("copying a checkpoint of group ", c.group))}
+	binding := sideTask{trouble: j.troubleOf(fmt.Sprint("storing a volume of group ", c.group))}
 	var gap time.Time
 	var ending bool // it has caught up, and goes on only until a restore can use its checkpoint, and the groups have a time in common
 	for {
@@ -178,23 +179,25 @@ func (j Job) copyGroup(ctx context.Context, c *Copier, afterRound func()) error 
 				j.Tell(fmt.Sprintf("the backup's signed list of group %d's revocations could not be used; if the group was put back to old disks, revoke again what was revoked since", c.group))
 			}
 		}
-		if basing == nil && err == nil && (!ending || !caughtUp) {
-			if task := c.DueBase(ctx); task != nil {
-				basing = make(chan error, 1)
-				go func(done chan<- error) { done <- task() }(basing)
-			}
+		if err == nil && (!ending || !caughtUp) {
+			basing.start(ctx, c.DueBase)
+		}
+		if fatal := binding.collect(ctx, false); fatal != nil {
+			return fatal
+		} else if err == nil {
+			binding.start(ctx, c.DueVolumes)
 		}
 		last := caughtUp && !j.Follow
 		ending = ending || last
-		done := last && basing == nil && !c.baseWaits
+		done := last && basing.running == nil && !c.baseWaits
 		if end, err := j.finish.reach(c.group, done, c.w.Catalog()); end {
+			if err = cmp.Or(err, binding.collect(ctx, true)); err == nil {
+				err = j.insist(ctx, binding.task, c.StoreLastVolume)
+			}
 			return err
 		}
-		if len(basing) > 0 || basing != nil && last {
-			if fatal := bases.note(ctx, <-basing); fatal != nil {
-				return fatal
-			}
-			basing = nil
+		if fatal := basing.collect(ctx, last); fatal != nil {
+			return fatal
 		}
 		switch {
 		case err != nil || caughtUp && j.Follow:
@@ -206,6 +209,31 @@ func (j Job) copyGroup(ctx context.Context, c *Copier, afterRound func()) error 
 			_ = pause(ctx, roundPeriod/10)
 		}
 	}
+}
+
+// A sideTask runs beside a group's rounds, once at a time.
+type sideTask struct {
+	*trouble
+	running chan error
+}
+
+// start begins a run if none is under way, and one is due.
+func (s *sideTask) start(ctx context.Context, due func(context.Context) func() error) {
+	if s.running != nil {
+		return
+	}
+	if task := due(ctx); task != nil {
+		s.running = make(chan error, 1)
+		go func(done chan<- error) { done <- task() }(s.running)
+	}
+}
+
+// collect takes the outcome of a run that has ended, or waits for it. It returns an error if the job is to end.
+func (s *sideTask) collect(ctx context.Context, wait bool) (fatal error) {
+	if len(s.running) > 0 || s.running != nil && wait {
+		fatal, s.running = s.note(ctx, <-s.running), nil
+	}
+	return fatal
 }
 
 // heedStatement shows the replicas any statement in the store that replaces their cluster.

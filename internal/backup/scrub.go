@@ -49,7 +49,7 @@ func (w *Writer) Scrub(ctx context.Context) error {
 		}
 	}
 	unsound := slices.DeleteFunc(slices.Clone(all.Unsound), func(name string) bool {
-		if slices.Contains(found, name) || all.IsGarbage(name) {
+		if slices.Contains(found, name) || all.Keeper().IsGarbage(name) {
 			return true
 		}
 		putBack, _ := check(name)

@@ -116,6 +116,11 @@ func (m *memory) Get(_ context.Context, name string) (data []byte, err error) {
 	return data, err
 }
 
+func (m *memory) GetRange(ctx context.Context, name string, offset, length int) ([]byte, error) {
+	data, err := m.Get(ctx, name)
+	return data[min(offset, len(data)):min(offset+length, len(data))], err
+}
+
 func (m *memory) List(_ context.Context, prefix, after string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
 		var names []string

@@ -58,14 +58,19 @@ func (t *term) end(object string, why error) error {
 
 // put stores an object. No name is ever used for other contents, so it does no harm if that takes effect late.
 func (t *term) put(ctx context.Context, name string, contents []byte) error {
+	sealed, err := bucket.Seal(name, contents, t.w.recipients...)
+	if err != nil {
+		return t.end(name, err)
+	}
+	return t.putSealed(ctx, name, sealed, len(contents))
+}
+
+// putSealed is put for an object whose contents had so many bytes.
+func (t *term) putSealed(ctx context.Context, name string, sealed []byte, contents int) error {
 	if err := t.ended(); err != nil {
 		return err
 	}
-	sealed, err := bucket.Seal(name, contents, t.w.recipients...)
-	if err == nil {
-		err = t.w.pace.time(len(contents), func() error { return t.w.store.Put(ctx, name, sealed) })
-	}
-	if err != nil {
+	if err := t.w.pace.time(contents, func() error { return t.w.store.Put(ctx, name, sealed) }); err != nil {
 		return t.end(name, err)
 	}
 	t.w.written.Add(int64(len(sealed)))

@@ -9,6 +9,8 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"maps"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -18,6 +20,7 @@ import (
 	"filippo.io/age"
 	"golang.org/x/sync/errgroup"
 
+	"corvale.example/harrowgate/internal/archive/volume"
 	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -49,6 +52,7 @@ type Writer struct {
 	id         string // as in Catalog.Writer
 	recipients []age.Recipient
 	pace       *pace
+	shape      volume.Shape
 	written    atomic.Int64
 	saved      atomic.Pointer[catalog.Catalog]
 	switched   atomic.Bool // a group has been seen in format 7
@@ -62,7 +66,7 @@ type Writer struct {
 // NewWriter returns one that takes over the backup in a store, or begins one, when it is first used.
 func NewWriter(store bucket.Store, s Settings) (w *Writer, err error) {
 	s.Recipients = slices.Sorted(slices.Values(s.Recipients))
-	w = &Writer{store: store, settings: s, id: rand.Text(), pace: newPace(pieceBytes), courtesy: 3 * time.Second}
+	w = &Writer{store: store, settings: s, id: rand.Text(), pace: newPace(pieceBytes), shape: volume.Usual, courtesy: 3 * time.Second}
 	if len(s.Recipients) > 0 {
 		if w.recipients, err = age.ParseRecipients(strings.NewReader(strings.Join(s.Recipients, "\n"))); err == nil {
 			_, err = bucket.Seal("", nil, w.recipients...)
@@ -97,11 +101,16 @@ func (w *Writer) Tidy(ctx context.Context, now time.Time) error {
 	if err != nil {
 		return err
 	}
+	holds, err := readHolds(ctx, w.store) // whoever stores a hold after this sees the pruned catalog
+	if err != nil {
+		return err
+	}
+	keeper := saved.Keeper(slices.Collect(maps.Values(holds))...)
 	deleting, ctx := errgroup.WithContext(ctx)
 	deleting.SetLimit(inFlight)
-	for _, prefix := range []string{catalog.FactsPrefix, catalog.RevokedPrefix, catalog.StatePrefix, catalog.LogPrefix} {
+	for _, prefix := range append([]string{catalog.FactsPrefix, catalog.RevokedPrefix, catalog.StatePrefix}, catalog.PiecePrefixes...) {
 		for after, more := "", true; more && err == nil; {
-			after, more, err = w.findGarbage(ctx, saved, prefix, after, func(name string) {
+			after, more, err = w.findGarbage(ctx, keeper, prefix, after, func(name string) {
 				deleting.Go(func() error { return w.store.Delete(ctx, name) })
 			})
 		}
@@ -109,16 +118,20 @@ func (w *Writer) Tidy(ctx context.Context, now time.Time) error {
 	return errors.Join(deleting.Wait(), err)
 }
 
-// findGarbage stops at a chain's first piece that is kept, since millions may follow. It returns where the next chain begins.
-func (w *Writer) findGarbage(ctx context.Context, c *catalog.Catalog, prefix, after string, found func(name string)) (next string, more bool, _ error) {
+// findGarbage stops at a piece that is kept, since millions may follow. It returns where the next garbage can begin.
+func (w *Writer) findGarbage(ctx context.Context, k catalog.Keeper, prefix, after string, found func(name string)) (next string, more bool, _ error) {
 	for name, err := range w.store.List(ctx, prefix, after) {
 		if err != nil {
 			return "", false, err
 		}
-		if c.IsGarbage(name) {
+		if k.IsGarbage(name) {
 			found(name)
 		} else if piece, ok := catalog.ParsePiece(name); ok {
-			_, next = catalog.PiecesFrom(piece.Chain+1, 0)
+			if through := k.KeepsThrough(piece); through == math.MaxUint64 {
+				_, next = catalog.ObjectsFrom(prefix, piece.Chain+1, 0)
+			} else {
+				_, next = catalog.ObjectsFrom(prefix, piece.Chain, max(through, piece.Last)+1)
+			}
 			return next, next > after, nil
 		}
 	}

@@ -10,6 +10,8 @@ import (
 	"net/url"
 	"path/filepath"
 	"strings"
+
+	"corvale.example/harrowgate/internal/archive/blocks"
 )
 
 // MaxObject bounds an object's size, stored and unpacked.
@@ -17,8 +19,8 @@ const MaxObject = 1 << 30
 
 // The errors that say that the backup is at fault, and not the way to it.
 var (
-	ErrMissing = errors.New("missing")
-	ErrDamaged = errors.New("damaged")
+	ErrMissing = blocks.ErrMissing
+	ErrDamaged = blocks.ErrDamaged
 )
 
 var (
@@ -34,7 +36,7 @@ var (
 //
 // Every call ends when its context does, or when it makes no progress. A call that has failed may still take effect, at any later time.
 type Store interface {
-	// Attach comes before a backup's writes. It makes a folder if there is none, and has later calls other than Get fail
+	// Attach comes before a backup's writes. It makes a folder if there is none, and has later calls other than Get and GetRange fail
 	// while its path leads to another directory, as it does when its file system is unmounted.
 	Attach(ctx context.Context) error
 	// Put is durable when it returns. After an error the object is either as it was, or whole.
@@ -43,6 +45,8 @@ type Store interface {
 	Swap(ctx context.Context, name string, old, data []byte) error
 	// Get returns ErrMissing if there is no such object.
 	Get(ctx context.Context, name string) ([]byte, error)
+	// GetRange is Get for some of an object's bytes, of which there is at least one. It returns fewer if the object ends before them.
+	GetRange(ctx context.Context, name string, offset, length int) ([]byte, error)
 	// List gives, in order, the names after one name that have a prefix. That ends with a slash.
 	// It must show every object that was stored before the call, and has not been deleted.
 	List(ctx context.Context, prefix, after string) iter.Seq2[string, error]

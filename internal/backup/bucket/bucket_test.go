@@ -63,6 +63,14 @@ func checkStore(t *testing.T, s Store, objects int) {
 	if got, err := open(t, s.String()).Get(ctx, "logger"); err != nil || !bytes.Equal(got, large) {
 		t.Errorf("a large object comes back as %d bytes, %v", len(got), err)
 	}
+	for _, r := range [][2]int{{0, 1}, {5, 3 << 20}, {len(large) - 7, 7}, {len(large) - 7, 100}, {len(large), 1}, {len(large) + 9, 9}} {
+		if got, err := s.GetRange(ctx, "logger", r[0], r[1]); err != nil || !bytes.Equal(got, large[min(r[0], len(large)):min(r[0]+r[1], len(large))]) {
+			t.Errorf("the range %v comes back as %d bytes, %v", r, len(got), err)
+		}
+	}
+	if _, err := s.GetRange(ctx, names[0], 0, 1); !errors.Is(err, ErrMissing) {
+		t.Errorf("a range of a deleted object gives %v", err)
+	}
 	for after, want := range map[string][]string{"": names[1:], names[14]: names[15:], "log/002/0": names[20:], names[objects-firstPage-1]: names[objects-firstPage:], "log/999/0": nil} {
 		if got, err := list(ctx, s, "log/", after); err != nil || !slices.Equal(got, want) {
 			t.Errorf("after %q come %d names, %v; want %d", after, len(got), err, len(want))

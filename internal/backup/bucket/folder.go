@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"iter"
 	"os"
@@ -176,6 +177,26 @@ func syncDir(dir *os.Root, name string) error {
 
 func (f *folder) Get(ctx context.Context, name string) ([]byte, error) {
 	return detached(ctx, func(moved func()) ([]byte, error) { return readFile(os.DirFS(f.root), name, moved) })
+}
+
+func (f *folder) GetRange(ctx context.Context, name string, offset, length int) ([]byte, error) {
+	return detached(ctx, func(moved func()) ([]byte, error) {
+		file, err := os.OpenInRoot(f.root, name)
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil, ErrMissing
+		} else if err != nil {
+			return nil, err
+		}
+		defer func() { _ = file.Close() }()
+		return readUpTo(watchedReader{io.NopCloser(io.NewSectionReader(file, int64(offset), int64(length))), func(int) { moved() }}, length)
+	})
+}
+
+// readUpTo reads so many bytes, or all that there are.
+func readUpTo(r io.Reader, length int) ([]byte, error) {
+	data := bytes.NewBuffer(make([]byte, 0, length+bytes.MinRead))
+	_, err := data.ReadFrom(io.LimitReader(r, int64(length)))
+	return data.Bytes(), err
 }
 
 func readFile(dir fs.FS, name string, moved func()) ([]byte, error) {

@@ -53,6 +53,14 @@ func (p patient) Get(ctx context.Context, name string) (data []byte, err error) 
 	return data, err
 }
 
+func (p patient) GetRange(ctx context.Context, name string, offset, length int) (data []byte, err error) {
+	err = patiently(ctx, p.patience, func() error {
+		data, err = p.Store.GetRange(ctx, name, offset, length)
+		return err
+	})
+	return data, err
+}
+
 func (p patient) Delete(ctx context.Context, name string) error {
 	return patiently(ctx, p.patience, func() error { return p.Store.Delete(ctx, name) })
 }

@@ -61,6 +61,7 @@ func openS3(u *url.URL) (Store, error) {
 		return nil, err
 	}
 	transport.DialContext = dial.Context
+	transport.MaxIdleConnsPerHost = 64  // as many as a replica uses for the archive
 	transport.ResponseHeaderTimeout = 0 // a watchedTransport allows for the size of the request
 	s := &s3{bucket: u.Host, prefix: strings.TrimPrefix(strings.Trim(u.Path, "/")+"/", "/")}
 	s.url = (&url.URL{Scheme: "s3", Host: s.bucket, Path: strings.TrimSuffix("/"+s.prefix, "/"), RawQuery: "endpoint=" + endpoint.Scheme + "://" + endpoint.Host + "&region=" + url.QueryEscape(region)}).String()
@@ -105,11 +106,8 @@ func (s *s3) get(ctx context.Context, name string) (_ []byte, tag string, err er
 			options.Set("Range", fmt.Sprintf("bytes=%d-", data.Len()))
 		}
 		body, info, header, failure := minio.Core{Client: s.client}.GetObject(ctx, s.bucket, s.prefix+name, options)
-		// The library gives that code also to a proxy's own 404, which has no XML and says nothing of the object.
-		if refusal := minio.ToErrorResponse(failure); refusal.Code == minio.NoSuchKey && refusal.XMLName.Local != "" {
-			return nil, "", ErrMissing
-		} else if failure != nil {
-			return nil, "", markRefusal(failure)
+		if failure != nil {
+			return nil, "", markMissing(failure)
 		}
 		if header.Get("Content-Range") == "" {
 			data.Reset()
@@ -134,6 +132,37 @@ func (s *s3) get(ctx context.Context, name string) (_ []byte, tag string, err er
 		}
 	}
 	return nil, "", err
+}
+
+// markMissing is markRefusal for a GET.
+func markMissing(err error) error {
+	// The library gives that code also to a proxy's own 404, which has no XML and says nothing of the object.
+	if refusal := minio.ToErrorResponse(err); refusal.Code == minio.NoSuchKey && refusal.XMLName.Local != "" {
+		return ErrMissing
+	}
+	return markRefusal(err)
+}
+
+// GetRange asks again if an answer breaks off.
+func (s *s3) GetRange(ctx context.Context, name string, offset, length int) (data []byte, err error) {
+	var options minio.GetObjectOptions
+	options.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, offset+length-1))
+	for range tries {
+		body, _, header, failure := minio.Core{Client: s.client}.GetObject(ctx, s.bucket, s.prefix+name, options)
+		if minio.ToErrorResponse(failure).StatusCode == http.StatusRequestedRangeNotSatisfiable {
+			return nil, nil
+		} else if failure != nil {
+			return nil, markMissing(failure)
+		}
+		if !strings.HasPrefix(header.Get("Content-Range"), fmt.Sprintf("bytes %d-", offset)) {
+			return nil, errors.Join(errors.New("the S3 server does not honour Range on a GET"), body.Close())
+		}
+		data, err = readUpTo(body, length)
+		if _ = body.Close(); err == nil {
+			return data, nil
+		}
+	}
+	return nil, err
 }
 
 // List goes on after the last name if a page fails.

@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"bytes"
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -10,6 +11,9 @@ import (
 	"filippo.io/age"
 	"github.com/klauspost/compress/zstd"
 	"github.com/zeebo/xxh3"
+
+	"corvale.example/harrowgate/internal/archive/blocks"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // An object is stored as
@@ -17,13 +21,16 @@ import (
 //	| sum 8 | "HGBK" | version 1 | flags 1 | body |
 //
 // The sum is XXH3-64 of all that follows it, seeded with that of the object's name. The body is the
-// contents, compressed with Zstandard and then encrypted with age, each if its flag is set.
+// contents, compressed with Zstandard and then encrypted with age, each if its flag is set. Or it is in blocks:
+//
+//	| length 4 | their key, encrypted with age; empty unless that flag is set | the contents, as package blocks writes them |
 const (
 	magic      = "HGBK\x01"
 	headerSize = 8 + len(magic) + 1
 
 	isCompressed = 1
 	isEncrypted  = 2
+	isInBlocks   = 4
 
 	// An object is compressed if that saves a tenth of a sample of this size.
 	sampleSize = 128 << 10
@@ -53,52 +60,64 @@ func Seal(name string, contents []byte, recipients ...age.Recipient) ([]byte, er
 	if sample := contents[start:min(len(contents), start+sampleSize)]; len(compressor().EncodeAll(sample, nil)) < len(sample)-len(sample)/10 {
 		contents, flags = compressor().EncodeAll(contents, make([]byte, 0, len(contents))), isCompressed
 	}
-	out := bytes.NewBuffer(make([]byte, headerSize, headerSize+len(contents)+len(contents)/1024+4096))
+	stored := make([]byte, headerSize, headerSize+len(contents)+len(contents)/1024+4096)
 	if len(recipients) == 0 {
-		out.Write(contents)
-	} else {
-		w, err := age.Encrypt(out, recipients...)
-		if err != nil {
-			return nil, err
-		}
-		_, err = w.Write(contents)
-		if err = errors.Join(err, w.Close()); err != nil {
-			return nil, err
-		}
-		flags |= isEncrypted
+		return finish(name, append(stored, contents...), flags), nil
 	}
-	stored := out.Bytes()
+	stored, err := appendEncrypted(stored, contents, recipients)
+	if err != nil {
+		return nil, err
+	}
+	return finish(name, stored, flags|isEncrypted), nil
+}
+
+// BeginBlocks returns the writer of an object that will have about so many bytes. It draws a key if there are recipients.
+// The name must be a new one, since a reader of ranges relies on the very bytes that are stored.
+func BeginBlocks(name string, size int, recipients ...age.Recipient) (_ *blocks.Writer, err error) {
+	o, header := blocks.Object{Name: name}, make([]byte, headerSize+4, size+size/256+4096)
+	if len(recipients) > 0 {
+		_, _ = rand.Read(o.Key[:])
+		if header, err = appendEncrypted(header, o.Key[:], recipients); err != nil {
+			return nil, err
+		}
+	}
+	binary.LittleEndian.PutUint32(header[headerSize:], uint32(len(header)-headerSize-4))
+	return blocks.NewWriter(o, header), nil
+}
+
+// SealBlocks is Seal for the result of BeginBlocks.
+func SealBlocks(w *blocks.Writer) []byte {
+	if w.Key == (blocks.Key{}) {
+		return finish(w.Name, w.Bytes(), isInBlocks)
+	}
+	return finish(w.Name, w.Bytes(), isInBlocks|isEncrypted)
+}
+
+// finish fills in an object's header.
+func finish(name string, stored []byte, flags byte) []byte {
 	copy(stored[8:], append([]byte(magic), flags))
 	binary.LittleEndian.PutUint64(stored, sum(name, stored))
-	return stored, nil
+	return stored
 }
 
 func sum(name string, stored []byte) uint64 { return xxh3.HashSeed(stored[8:], xxh3.HashString(name)) }
 
-// Unseal is the reverse of Seal.
+// Unseal is the reverse of Seal and of SealBlocks.
 func Unseal(name string, stored []byte, keys ...age.Identity) (contents []byte, err error) {
 	if len(stored) < headerSize || binary.LittleEndian.Uint64(stored) != sum(name, stored) {
 		return nil, ErrDamaged
 	}
 	flags, contents := stored[headerSize-1], stored[headerSize:]
-	if string(stored[8:headerSize-1]) != magic || flags > isCompressed|isEncrypted {
+	if string(stored[8:headerSize-1]) != magic || flags > isInBlocks|isEncrypted {
 		return nil, errors.New("a later version of this program wrote it")
 	}
+	if flags&isInBlocks != 0 {
+		return unsealBlocks(stored, flags, keys)
+	}
 	if flags&isEncrypted != 0 {
-		r, err := age.Decrypt(bytes.NewReader(contents), keys...)
-		if _, wrong := errors.AsType[*age.NoIdentityMatchError](err); len(keys) == 0 {
-			return nil, ErrLocked
-		} else if wrong {
-			return nil, fmt.Errorf("the key that was given is the wrong one: %w", ErrLocked)
+		if contents, err = decrypt(contents, keys); err != nil {
+			return nil, err
 		}
-		plain := bytes.NewBuffer(make([]byte, 0, len(contents)+bytes.MinRead))
-		if err == nil {
-			_, err = plain.ReadFrom(r)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
-		}
-		contents = plain.Bytes()
 	}
 	if flags&isCompressed != 0 {
 		if contents, err = decompressor().DecodeAll(contents, nil); err != nil {
@@ -106,4 +125,49 @@ func Unseal(name string, stored []byte, keys ...age.Identity) (contents []byte, 
 		}
 	}
 	return contents, nil
+}
+
+func unsealBlocks(stored []byte, flags byte, keys []age.Identity) ([]byte, error) {
+	c := wire.NewCursor(stored[headerSize:])
+	wrapped := c.Bytes(int(c.U32()))
+	if c.Short() {
+		return nil, ErrDamaged
+	}
+	var key blocks.Key
+	if flags&isEncrypted != 0 {
+		plain, err := decrypt(wrapped, keys)
+		if err != nil {
+			return nil, err
+		}
+		copy(key[:], plain)
+	}
+	return blocks.Join(key, stored, len(stored)-c.Len(), MaxObject)
+}
+
+func appendEncrypted(b, plain []byte, recipients []age.Recipient) ([]byte, error) {
+	out := bytes.NewBuffer(b)
+	w, err := age.Encrypt(out, recipients...)
+	if err != nil {
+		return nil, err
+	}
+	_, err = w.Write(plain)
+	err = errors.Join(err, w.Close())
+	return out.Bytes(), err
+}
+
+func decrypt(encrypted []byte, keys []age.Identity) ([]byte, error) {
+	r, err := age.Decrypt(bytes.NewReader(encrypted), keys...)
+	if _, wrong := errors.AsType[*age.NoIdentityMatchError](err); len(keys) == 0 {
+		return nil, ErrLocked
+	} else if wrong {
+		return nil, fmt.Errorf("the key that was given is the wrong one: %w", ErrLocked)
+	}
+	plain := bytes.NewBuffer(make([]byte, 0, len(encrypted)+bytes.MinRead))
+	if err == nil {
+		_, err = plain.ReadFrom(r)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return plain.Bytes(), nil
 }

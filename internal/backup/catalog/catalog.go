@@ -13,6 +13,7 @@ import (
 
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/archived"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -33,6 +34,8 @@ type Catalog struct {
 	Origin     string   `json:"origin,omitempty"`
 	Serial     int64    `json:"serial,omitempty"`
 	Recipients []string `json:"recipients,omitempty"` // the public keys to which objects are encrypted
+	// URLs are those by which the cluster has known this store as its archive.
+	URLs []string `json:"urls,omitempty"`
 	// Authorities are those that the cluster last trusted.
 	Authorities []pki.Anchor `json:"authorities,omitempty"`
 	// Lineup is the highest number that any group has given to a set of replicas.
@@ -67,6 +70,8 @@ type Group struct {
 	Revoked         int `json:"revoked,omitempty"`
 	ReservedRevoked int `json:"reserved_revoked,omitempty"`
 	SpoiltRevoked   int `json:"spoilt_revoked,omitempty"`
+	// Archive is what its live state needs of this store, beside its newest chain.
+	Archive Claimed `json:"archive,omitzero"`
 }
 
 // ReserveRevoked is ReserveFacts for a signed list of revocations.
@@ -126,6 +131,8 @@ type Base struct {
 	Ready   vsr.Op    `json:"ready"`
 	From    time.Time `json:"from,omitzero"`
 	DatedBy vsr.Op    `json:"dated_by,omitempty"` // the entry that gave From, which may be a later one
+	// Claims are what the states from Ready on need of the archive, which a restore does not copy.
+	Claims []archived.Claim `json:"claims,omitempty"`
 
 	ID    uint32 `json:"id"` // tells apart two tries to copy one checkpoint
 	Parts int    `json:"parts"`
@@ -198,6 +205,10 @@ func (c *Catalog) Pass(name string) {
 	}
 	if p, ok := ParsePiece(name); ok {
 		c.NextChain = max(c.NextChain, p.Chain+1)
+		// The lost catalogs may have claimed it, so it stays until its group says otherwise.
+		if all := (archived.Claim{Group: p.Group, First: 1}); p.Tag != 0 && p.Group < len(c.Groups) && !slices.Contains(c.Groups[p.Group].Archive.Claims, all) {
+			c.Groups[p.Group].Archive.Claims = append(slices.Clip(c.Groups[p.Group].Archive.Claims), all)
+		}
 	} else if group, number, ok := parseNumbered(factsFormat, name); ok && group < len(c.Groups) {
 		c.Groups[group].Reserved = max(c.Groups[group].Reserved, number)
 	}
@@ -234,7 +245,8 @@ func (c *Catalog) Learn(lineup int, m *wire.Map) {
 	if c.Lineup = max(c.Lineup, lineup); m.Version() > c.Map.Version() {
 		for c.Map = m; len(c.Groups) < m.Count(); {
 			parent := m.SplitOf(len(c.Groups)).Parent
-			c.Groups = append(c.Groups, Group{Predates: c.Newest(parent) == nil && (parent < m.Roots || c.Groups[parent].Predates)})
+			predates := c.Newest(parent) == nil && (parent < m.Roots || c.Groups[parent].Predates)
+			c.Groups = append(c.Groups, Group{Predates: predates, Archive: Claimed{Claims: c.Groups[parent].Archive.Claims}})
 		}
 	}
 }
@@ -270,7 +282,13 @@ func (c *Catalog) Begin(group int, history [16]byte, seen Sighting, checkpoint v
 	c.Chains = slices.DeleteFunc(c.Chains, func(ch Chain) bool { return ch.Group == group && ch.Empty() })
 	if first == 1 {
 		ch.Bases = []Base{{Needs: 1, Ready: 1}}
+		if len(c.Groups[group].Archive.Claims) > 0 { // the archive may lie in earlier chains, and in those of the group's ancestors
+			for ancestor := range group + 1 {
+				ch.Bases[0].Claims = append(ch.Bases[0].Claims, archived.Claim{Group: ancestor, First: 1})
+			}
+		}
 	}
+	c.Groups[group].Archive.Applied = 0 // it may be an op of another log
 	c.Chains, c.NextChain = append(c.Chains, ch), c.NextChain+1
 }
 
@@ -334,10 +352,11 @@ func (ch *Chain) WantsBase(checkpoint vsr.Op, keep time.Duration) bool {
 	return checkpoint > last.Op && !last.From.IsZero() && (ch.SinceBase >= max(leastLogPerBase, logPerBase*last.Size) || ch.Through.Sub(last.From).Abs() >= spacing)
 }
 
-// AddBase adds a checkpoint that has been stored, unless it is of no use. It sets Needs, Ready and From.
-func (ch *Chain) AddBase(b Base, seen Sighting) {
-	ch.Released = Sighting{max(ch.Released.Applied, seen.Applied, b.Op), max(ch.Released.Keep, seen.Keep, 1)}
-	b.Needs, b.Ready = min(ch.Released.Keep, b.Op+1), ch.Released.Applied
+// AddBase adds a checkpoint that has been stored, unless it is of no use. It sets Needs, Ready, Claims and From.
+// The replica's sighting says only what a disk must have. The group's archive has any older entries that are unread.
+func (ch *Chain) AddBase(b Base, seen Sighting, archive Claimed) {
+	ch.Released = Sighting{max(ch.Released.Applied, seen.Applied, b.Op, archive.Applied), max(ch.Released.Keep, seen.Keep, 1)}
+	b.Needs, b.Ready, b.Claims = min(ch.Released.Keep, b.Op+1), ch.Released.Applied, archive.Claims
 	if n := len(ch.Bases); b.Needs >= ch.First && (n == 0 || b.Op > ch.Bases[n-1].Op) {
 		ch.Bases, ch.SinceBase = append(ch.Bases, b), 0
 	}

@@ -1,7 +1,10 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -22,38 +25,60 @@ const (
 	StatePrefix   = "state/"
 	FactsPrefix   = "facts/"
 	RevokedPrefix = "revoked/"
+	VolumePrefix  = "volumes/" // their heads
+	PagesPrefix   = "pages/"   // their tables and indexes
+	CopyPrefix    = "copies/"  // entries that were stored again, for a volume that the archive lacked
+	HoldPrefix    = "holds/"
 
-	pieceFormat   = LogPrefix + "%06d/%011d/%016d-%016d-%015d" // chain, folder, last op, first op, time
-	partFormat    = StatePrefix + "%06d/%016d-%08x-%05d"       // chain, op, id, part
-	factsFormat   = FactsPrefix + "%03d-%010d"                 // group, number
-	revokedFormat = RevokedPrefix + "%03d-%010d"               // group, number
+	pieceFormat   = "%06d/%011d/%016d-%016d-%015d"       // chain, folder, last op, first op, time
+	tagFormat     = "-%03d-%016x"                        // group, tag
+	partFormat    = StatePrefix + "%06d/%016d-%08x-%05d" // chain, op, id, part
+	factsFormat   = FactsPrefix + "%03d-%010d"           // group, number
+	revokedFormat = RevokedPrefix + "%03d-%010d"         // group, number
 
 	opsPerFolder = 100_000
 )
 
-// A Piece is an object that has consecutive entries. Two may overlap, if a crash kept one from being listed.
+// A Piece is an object that has consecutive entries, or pages of a volume about them. Two may overlap, if a crash kept one from being listed.
 type Piece struct {
+	Prefix      string // one of PiecePrefixes; empty for LogPrefix
 	Chain       int
 	First, Last vsr.Op
 	Latest      time.Time // none of its records is later
+	// From format 7 on it is in blocks, and a Tag is drawn for each try to store it. So no late request can change its bytes.
+	Group int
+	Tag   uint64
 }
+
+// PiecePrefixes are those of the objects that a Piece names.
+var PiecePrefixes = []string{VolumePrefix, PagesPrefix, CopyPrefix, LogPrefix}
 
 // Name returns that of its object.
 func (p Piece) Name() string {
-	return fmt.Sprintf(pieceFormat, p.Chain, p.Last/opsPerFolder, p.Last, p.First, max(0, p.Latest.UnixMilli()))
+	name := cmp.Or(p.Prefix, LogPrefix) + fmt.Sprintf(pieceFormat, p.Chain, p.Last/opsPerFolder, p.Last, p.First, max(0, p.Latest.UnixMilli()))
+	if p.Tag != 0 {
+		name += fmt.Sprintf(tagFormat, p.Group, p.Tag)
+	}
+	return name
 }
 
 // ParsePiece is the reverse of Piece.Name.
 func ParsePiece(name string) (p Piece, ok bool) {
 	var folder, millis int64
-	_, err := fmt.Sscanf(name, pieceFormat, &p.Chain, &folder, &p.Last, &p.First, &millis)
-	p.Latest = time.UnixMilli(millis).UTC()
-	return p, err == nil && p.First <= p.Last && p.Name() == name
+	kind, rest, _ := strings.Cut(name, "/")
+	fields, _ := fmt.Sscanf(rest, pieceFormat+tagFormat, &p.Chain, &folder, &p.Last, &p.First, &millis, &p.Group, &p.Tag)
+	p.Prefix, p.Latest = kind+"/", time.UnixMilli(millis).UTC()
+	return p, fields > 0 && slices.Contains(PiecePrefixes, p.Prefix) && p.First <= p.Last && p.Group >= 0 && p.Name() == name
 }
 
-// PiecesFrom returns the prefix of a chain's pieces, and a name after which are just those that end at an op or later.
+// PiecesFrom returns the prefix of a chain's pieces of log, and a name after which are just those that end at an op or later.
 func PiecesFrom(chain int, op vsr.Op) (prefix, after string) {
-	prefix = fmt.Sprintf(LogPrefix+"%06d/", chain)
+	return ObjectsFrom(LogPrefix, chain, op)
+}
+
+// ObjectsFrom is PiecesFrom for any of PiecePrefixes.
+func ObjectsFrom(kind string, chain int, op vsr.Op) (prefix, after string) {
+	prefix = fmt.Sprintf("%s%06d/", kind, chain)
 	return prefix, fmt.Sprintf("%s%011d/%016d", prefix, op/opsPerFolder, op)
 }
 
@@ -66,6 +91,11 @@ func parsePart(name string) (chain int, b Base, ok bool) {
 	var part int
 	_, err := fmt.Sscanf(name, partFormat, &chain, &b.Op, &b.ID, &part)
 	return chain, b, err == nil && PartName(chain, b, part) == name
+}
+
+// HoldName returns that of the Hold of one group of a cluster.
+func HoldName(cluster string, group int) string {
+	return fmt.Sprintf("%s%s-%03d", HoldPrefix, cluster, group)
 }
 
 // FactsName returns that of the object which Group.Facts numbers.

@@ -83,10 +83,10 @@ func (c *Catalog) HasPruned(earlier *Catalog) bool {
 
 // IsGarbage reports whether an object may be deleted, once this catalog has been stored. It spares those
 // that a later catalog of the same writer could come to list, and any whose name is not a backup's.
-func (c *Catalog) IsGarbage(name string) bool {
+func (k Keeper) IsGarbage(name string) bool {
+	c := k.Catalog
 	if p, ok := ParsePiece(name); ok {
-		ch := c.Chain(p.Chain)
-		return p.Chain < c.NextChain && (ch == nil || p.Last < ch.First)
+		return k.KeepsThrough(p) == 0
 	}
 	if chain, b, ok := parsePart(name); ok {
 		ch := c.Chain(chain)

@@ -15,6 +15,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/telemetry"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/archived"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
 
@@ -80,6 +81,15 @@ type PulseQuery struct {
 	Copied wire.Commit `json:"copied,omitempty"`
 	// Lapsed has up to MaxRevoke revocations that the group once gave the backup. It commits any that it lacks. They follow a Pulse with Has.
 	Lapsed []wire.Revocation `json:"lapsed,omitempty"`
+	// Offer follows a Pulse whose Archives ask for volumes.
+	Offer *Offer `json:"offer,omitempty"`
+}
+
+// An Offer gives a group volumes for its archive.
+type Offer struct {
+	Store  string      `json:"store"`
+	Since  wire.Commit `json:"since"` // as in archived.Needs
+	Labels [][]byte    `json:"labels"`
 }
 
 // A Pulse says how far a group's log is committed, and what the group keeps beside it.
@@ -101,6 +111,10 @@ type Pulse struct {
 	// Secret is drawn for a group's first backup in format 7, and kept in its log. Release 0.6.0 gives neither it nor the Format.
 	Secret string      `json:"secret,omitempty"`
 	Format wire.Format `json:"format,omitempty"`
+	// VolumeBytes is how much log a volume is to have. Archives says what the group needs of each store, by its URL.
+	VolumeBytes int64                     `json:"volume_bytes,omitempty"`
+	Archives    map[string]archived.Needs `json:"archives,omitempty"`
+	Offered     bool                      `json:"offered,omitempty"` // the query's Offer has been logged
 }
 
 func (s *server) routeBackups(mux *http.ServeMux) {

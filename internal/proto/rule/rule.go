@@ -210,4 +210,5 @@ const (
 
 	BackupSecret     Rule = 7 // a group logs a secret, under which an encrypted backup keeps its revocations
 	NumberedCatalogs Rule = 7 // a backup stores each catalog under a new name
+	Volumes          Rule = 7 // a backup stores the log in blocks, and an index of its topics
 )

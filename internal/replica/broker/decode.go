@@ -3,6 +3,7 @@ package broker
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -22,6 +23,11 @@ type Decoder struct {
 
 // NewDecoder returns a decoder for one goroutine.
 func (b *Broker) NewDecoder() *Decoder { return &Decoder{broker: b} }
+
+// NewBareDecoder returns one that knows no log. It can only list an entry's writes and the verdicts that it carries, void ones too.
+func NewBareDecoder() *Decoder { return &Decoder{broker: bare()} }
+
+var bare = sync.OnceValue(New)
 
 // NewReader returns a reader, with no index, of the log that b applies.
 func (b *Broker) NewReader(log logread.Log) *logread.Reader {

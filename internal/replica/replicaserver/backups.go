@@ -19,6 +19,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica"
+	"corvale.example/harrowgate/internal/replica/archived"
 	"corvale.example/harrowgate/internal/replica/blocklist"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/directory"
@@ -110,6 +111,7 @@ func (b backend) Pulse(ctx context.Context, q admin.PulseQuery) (p admin.Pulse, 
 		p.Given, p.Map = max(p.Lineup, int(state.Lineups().Given)), state.Splits().Map
 		p.Format, p.Secret = state.Format(), state.Shared().Directory.Get(secretKey).Value
 	})
+	p.VolumeBytes = archived.VolumeBytes(int64(b.config.DiskBudget))
 	p.History, p.Authorities = b.config.History(), b.config.Credential.Current().Anchors()
 	if names := b.names.saved.Load(); names.Changed() != q.Names {
 		p.Names = names.Bytes()

@@ -1,0 +1,64 @@
+package volume
+
+import (
+	"errors"
+	"fmt"
+
+	"corvale.example/harrowgate/internal/archive/blocks"
+)
+
+// A Range is parts that follow one another in one object, so that one request reads them all.
+type Range []Part
+
+// Ranges groups parts, in their order, into ranges of at most about so many bytes.
+func Ranges(parts []Part, most int) (ranges []Range) {
+	for start, i := 0, 1; start < len(parts); i++ {
+		if i == len(parts) || parts[i].Name != parts[start].Name || parts[i].Offset != parts[i-1].End() || parts[i].End()-parts[start].Offset > most {
+			ranges, start = append(ranges, parts[start:i:i]), i
+		}
+	}
+	return ranges
+}
+
+// Where returns what to ask the store for.
+func (r Range) Where() (name string, offset, length int) {
+	return r[0].Name, r[0].Offset, r[len(r)-1].End() - r[0].Offset
+}
+
+// An ObjectError names an object that could not be read.
+type ObjectError struct {
+	Name string
+	Err  error
+}
+
+func (e *ObjectError) Error() string {
+	if IsDamage(e.Err) {
+		return fmt.Sprintf("%s is %v", e.Name, e.Err)
+	}
+	return fmt.Sprintf("reading %s: %v", e.Name, e.Err)
+}
+
+func (e *ObjectError) Unwrap() error { return e.Err }
+
+// IsDamage reports whether an error says that an object is missing or damaged. Any other is a fault of the way to the store.
+func IsDamage(err error) bool {
+	return errors.Is(err, blocks.ErrMissing) || errors.Is(err, blocks.ErrDamaged)
+}
+
+// Open takes the store's answer, and returns one of the parts or an ObjectError. The content does not keep the answer's memory.
+func (r Range) Open(part int, stored []byte, err error) (*Content, error) {
+	p := &r[part]
+	from := min(p.Offset-r[0].Offset, len(stored))
+	var contents []byte
+	var c *Content
+	if err == nil {
+		contents, err = p.Open(append([]byte(nil), stored[from:min(from+p.Length, len(stored))]...))
+	}
+	if err == nil {
+		c, err = Parse(p.Kind, contents)
+	}
+	if err != nil {
+		return nil, &ObjectError{p.Name, err}
+	}
+	return c, nil
+}
