@@ -90,33 +90,7 @@ func (a *Archive) findings(ctx context.Context, chain *catalog.Chain, from, thro
 // entriesOf is Entries, but up to one op it leaves out most of those that have no write to a prefix, nor the verdicts on such a write.
 // The state is of that op.
 func (a *Archive) entriesOf(ctx context.Context, chain *catalog.Chain, from, through vsr.Op, prefix string, state *broker.Broker) iter.Seq2[[]vsr.Entry, error] {
-	jobs := func(yield func(entriesJob) bool) {
-		next := from
-		for f, err := range a.findings(ctx, chain, from, through, prefix) {
-			if err != nil {
-				yield(func(context.Context) ([]vsr.Entry, error) { return nil, err })
-				return
-			} else if f.head == nil || f.head.Last < next {
-				continue
-			}
-			matches := matchReader{a, chain, through, state}
-			if next < f.head.First {
-				for job := range a.pieces(ctx, chain, next, f.head.First-1) {
-					if !yield(job) {
-						return
-					}
-				}
-				f.ops = slices.Insert(f.ops, 0, f.head.First-1) // for the verdicts on those
-			}
-			for _, op := range f.ops {
-				if op+1 >= next && op >= from && op <= through && !yield(func(ctx context.Context) ([]vsr.Entry, error) { return matches.read(ctx, f.head, op) }) {
-					return
-				}
-			}
-			next = min(f.head.Last, through) + 1
-		}
-		a.pieces(ctx, chain, next, chain.Head)(yield)
-	}
+	jobs := matchReader{a, chain, through, state}.jobs(ctx, from, prefix)
 	return func(yield func([]vsr.Entry, error) bool) {
 		var last vsr.Header
 		for entries, err := range ahead(ctx, jobs) {
@@ -139,6 +113,36 @@ type matchReader struct {
 	chain   *catalog.Chain
 	through vsr.Op // all later entries are read anyway
 	state   *broker.Broker
+}
+
+// jobs gives those that read the chain from an op on. Their entries may overlap.
+func (m matchReader) jobs(ctx context.Context, from vsr.Op, prefix string) iter.Seq[entriesJob] {
+	return func(yield func(entriesJob) bool) {
+		next := from
+		for f, err := range m.archive.findings(ctx, m.chain, from, m.through, prefix) {
+			if err != nil {
+				yield(func(context.Context) ([]vsr.Entry, error) { return nil, err })
+				return
+			} else if f.head == nil || f.head.Last < next {
+				continue
+			}
+			if next < f.head.First {
+				for job := range m.archive.pieces(ctx, m.chain, next, f.head.First-1) {
+					if !yield(job) {
+						return
+					}
+				}
+				f.ops = slices.Insert(f.ops, 0, f.head.First-1) // for the verdicts on those
+			}
+			for _, op := range f.ops {
+				if op+1 >= next && op >= from && op <= m.through && !yield(func(ctx context.Context) ([]vsr.Entry, error) { return m.read(ctx, f.head, op) }) {
+					return
+				}
+			}
+			next = min(f.head.Last, m.through) + 1
+		}
+		m.archive.pieces(ctx, m.chain, next, m.chain.Head)(yield)
+	}
 }
 
 // read returns entries from an op on, until one carries the verdicts of that op or a later one.

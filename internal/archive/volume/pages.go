@@ -85,7 +85,7 @@ func appendRows(b []byte, rows []Row) []byte {
 	var before blocks.Object
 	for i := range rows {
 		r := &rows[i]
-		b, before = r.Ref.Append(appendVarints(r.append(b), uint64(r.Judged)), before), r.Object
+		b, before = r.Append(appendVarints(r.append(b), uint64(r.Judged)), before), r.Object
 	}
 	return b
 }

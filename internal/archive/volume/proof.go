@@ -46,7 +46,8 @@ func (p *Proof) Next(most int) (parts []Part) {
 
 // Take checks the first of those parts. After an error, which is damage, the proof has failed.
 func (p *Proof) Take(c *Content) error {
-	want, sound := p.queue[0], true
+	want := p.queue[0]
+	var sound bool
 	p.queue = p.queue[1:]
 	switch want.Kind {
 	case KindHead:

@@ -29,7 +29,7 @@ func New(seed uint64) *Log {
 	l := &Log{State: broker.New(), Now: time.Unix(1<<30, 0).UTC(), Payload: 100, random: rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8)}), request: 1}
 	limits := broker.DefaultLimits()
 	limits.Topics, limits.Lease = 1<<22, time.Hour
-	l.Add(broker.AppendInitialLimits(nil, limits), 1)
+	_ = l.Add(broker.AppendInitialLimits(nil, limits), 1)
 	return l
 }
 
