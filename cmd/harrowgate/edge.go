@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"corvale.example/harrowgate/internal/base/procs"
 	"corvale.example/harrowgate/internal/cli"
 	"corvale.example/harrowgate/internal/edge/edgeserver"
 	"corvale.example/harrowgate/internal/ops/config"
@@ -44,6 +45,7 @@ be stopped at any time: its clients move to another.`,
 		if err := adjust(edge, &options); err != nil {
 			return err
 		}
+		go procs.Follow(cmd.Context(), 1)
 		return edgeserver.Run(cmd.Context(), edge, options)
 	})
 }

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,6 +17,7 @@ import (
 // at a time may call Wait or Await, and any the other methods.
 type Poller[Owner any] struct {
 	set   Socket
+	bell  *bell // nil until a Wait needs it
 	raw   []unix.EpollEvent
 	ready []Event[Owner]
 
@@ -52,7 +52,11 @@ func NewPoller[Owner any](events int) (*Poller[Owner], error) {
 }
 
 // Close leaves the sockets open. It waits for a Wait that is under way.
-func (p *Poller[Owner]) Close() { _ = p.set.Close() }
+func (p *Poller[Owner]) Close() {
+	if _ = p.set.Close(); p.bell != nil {
+		p.bell.Close()
+	}
+}
 
 // InterruptWhen has every Wait return at once after ctx has ended, until release is called.
 func (p *Poller[Owner]) InterruptWhen(ctx context.Context) (release func(), err error) {
@@ -133,22 +137,22 @@ func (p *Poller[Owner]) Len() int {
 	return p.count
 }
 
-// Wait returns the events that there are, or that come within the timeout, for which it
-// holds a thread. They are valid until the next call. A signal may end the wait early.
+// Wait returns the events that there are, or that come within the timeout. They are valid
+// until the next call. It holds no thread, and may return early with none.
 func (p *Poller[Owner]) Wait(timeout time.Duration) ([]Event[Owner], error) {
 	var count int
 	var err error
 	closed := p.set.Control(func(set uintptr) {
-		if timeout > 0 {
-			count, err = unix.EpollWait(int(set), p.raw, int(timeout/time.Millisecond))
+		if count, err = readyNow(set, p.raw); count > 0 || err != nil || timeout <= 0 {
 			return
 		}
-		// It cannot block, so the scheduler need not hear of it.
-		n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, set, uintptr(unsafe.Pointer(&p.raw[0])), uintptr(len(p.raw)), 0, 0, 0)
-		count = int(n)
-		if errno != 0 {
-			err = errno
+		if p.bell == nil {
+			if p.bell, err = newBell(int(set)); err != nil {
+				return
+			}
 		}
+		p.bell.await(timeout)
+		count, err = readyNow(set, p.raw)
 	})
 	switch {
 	case closed != nil || errors.Is(err, unix.EINTR):
@@ -178,11 +182,9 @@ func (p *Poller[Owner]) Await(f func(Event[Owner])) (stop func(), err error) {
 	if err = cmp.Or(closed, err); err != nil {
 		return nil, err
 	}
-	_ = unix.SetNonblock(fd, true) // it cannot fail, and has NewFile use Go's poller
-	file := os.NewFile(uintptr(fd), "epoll")
-	raw, _ := file.SyscallConn() // it fails only for a nil file
+	watched := park(fd, "epoll")
 	go func() {
-		_ = raw.Read(func(uintptr) (done bool) {
+		_ = watched.raw.Read(func(uintptr) (done bool) {
 			for {
 				events, _ := p.Wait(0)
 				if len(events) == 0 {
@@ -194,5 +196,5 @@ func (p *Poller[Owner]) Await(f func(Event[Owner])) (stop func(), err error) {
 			}
 		})
 	}()
-	return func() { _ = file.Close() }, nil
+	return watched.Close, nil
 }

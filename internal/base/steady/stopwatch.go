@@ -43,3 +43,10 @@ func (w Stopwatch) Elapsed() time.Duration {
 	}
 	return time.Duration(nanotime() - w.monotonic)
 }
+
+var age = NewStopwatch()
+
+// UntilNext returns the time until the process's age is a multiple of period. Regular work that keeps to such times shares its wake-ups.
+func UntilNext(period time.Duration) time.Duration {
+	return period - (age.Elapsed()%period+period)%period // the age is negative under testing/synctest
+}

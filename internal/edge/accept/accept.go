@@ -11,12 +11,12 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"corvale.example/harrowgate/internal/base/nowait"
+	"corvale.example/harrowgate/internal/base/procs"
 	"corvale.example/harrowgate/internal/base/sparselog"
 	"corvale.example/harrowgate/internal/edge/recall"
 )
@@ -100,8 +100,8 @@ func New(maxSockets, maxHandshakes int, behind func() bool, log *sparselog.Log) 
 	return &Acceptor{
 		maxSockets:    int64(maxSockets),
 		maxHandshakes: int64(maxHandshakes),
-		processors:    make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
-		gate:          gate{behind: behind, interval: time.Second / time.Duration(strainedRate*runtime.GOMAXPROCS(0))},
+		processors:    make(chan struct{}, max(1, procs.Most()/2)),
+		gate:          gate{behind: behind, interval: time.Second / time.Duration(strainedRate*procs.Most())},
 		log:           log,
 		parties:       parties{holders: make(map[party]*holder), crowded: make(map[*holder]struct{})},
 	}

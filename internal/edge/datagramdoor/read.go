@@ -32,6 +32,12 @@ const (
 func (d *Door) read(ctx context.Context) {
 	defer context.AfterFunc(ctx, func() { _ = d.stop.Close() })()
 	alone := d.newReader(d.sockets, func(in *intake) *intake { d.serve(in); return in })
+	if waiter, release, err := newQuietWaiter(ctx, d.sockets); err != nil {
+		d.hub.Log.Warn("waiting for datagrams will cost more processor time", "error", err)
+	} else {
+		defer release()
+		alone.waiter = waiter
+	}
 	var team *team
 	for ctx.Err() == nil {
 		if behind := alone.turn(-1); behind < overworked || runtime.GOMAXPROCS(0) == 1 {
@@ -106,6 +112,7 @@ type reader struct {
 	polled  []unix.PollFd // those, and then Door.stopped
 	in      *intake
 	pass    func(opened *intake) (empty *intake)
+	waiter  waiter
 
 	lag       hub.Lag
 	pace      pace
@@ -115,7 +122,7 @@ type reader struct {
 }
 
 func (d *Door) newReader(sockets []*socket, pass func(*intake) *intake) *reader {
-	r := &reader{door: d, sockets: sockets, in: &intake{batch: newBatch()}, pass: pass, lag: hub.Lag{Hub: d.hub}, pace: pace{began: time.Now()}}
+	r := &reader{door: d, sockets: sockets, in: &intake{batch: newBatch()}, pass: pass, waiter: blocking{}, lag: hub.Lag{Hub: d.hub}, pace: pace{began: time.Now()}}
 	for _, s := range sockets {
 		r.polled = append(r.polled, unix.PollFd{Fd: int32(s.FD()), Events: unix.POLLIN})
 	}
@@ -126,10 +133,8 @@ func (d *Door) newReader(sockets []*socket, pass func(*intake) *intake) *reader 
 // turn waits for input for so many milliseconds, or without limit if that is negative. It takes up to
 // a batch from each socket, and rests if that was all. It returns for how long input has been left waiting.
 func (r *reader) turn(timeout int) (behind time.Duration) {
-	if !r.expecting {
-		if ready, _ := unix.Poll(r.polled, timeout); ready <= 0 {
-			return 0
-		}
+	if !r.expecting && !r.waiter.await(r.polled, timeout) {
+		return 0
 	}
 	began, total, drained := time.Now(), 0, true
 	for i, s := range r.sockets {
@@ -151,7 +156,7 @@ func (r *reader) turn(timeout int) (behind time.Duration) {
 	rest := r.door.rest(gap, r.behind)
 	r.behind, r.expecting = 0, total > 0 && rest > 0
 	if r.expecting {
-		nap(rest)
+		r.waiter.nap(rest)
 		r.lag.Rested(began.Add(worked+rest), time.Now())
 	} else if total == 1 {
 		runtime.Gosched() // the link's writer runs here at once, rather than wait for a thread to wake

@@ -3,8 +3,6 @@ package datagramdoor
 import (
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -54,13 +52,3 @@ func (d *Door) rest(gap, worked time.Duration) time.Duration {
 
 // timerStep is what Go's timers round up to in a process that is idle.
 const timerStep = time.Millisecond
-
-// nap prefers Go's timers, which cost less than a system call that blocks.
-func nap(d time.Duration) {
-	if d >= timerStep/2 {
-		time.Sleep(d)
-		return
-	}
-	timeout := unix.NsecToTimeval(d.Nanoseconds())
-	_, _ = unix.Select(0, nil, nil, nil, &timeout)
-}

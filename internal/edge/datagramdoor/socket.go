@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"runtime"
 	"strconv"
 	"strings"
 	"syscall"
@@ -15,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"corvale.example/harrowgate/internal/base/descriptor"
+	"corvale.example/harrowgate/internal/base/procs"
 )
 
 const (
@@ -38,7 +38,7 @@ func (d *Door) Listen(ctx context.Context, address string) (err error) {
 		controlErr := raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) })
 		return errors.Join(controlErr, err)
 	}}
-	ordinary := min(runtime.GOMAXPROCS(0), maxSockets)
+	ordinary := min(procs.Most(), maxSockets)
 	for range ordinary + prioritySockets {
 		conn, err := config.ListenPacket(ctx, "udp", address)
 		if err == nil {

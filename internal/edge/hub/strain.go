@@ -1,6 +1,10 @@
 package hub
 
-import "time"
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/base/procs"
+)
 
 const (
 	// A door that has had input waiting for behindAfter without a break is behind.
@@ -35,7 +39,10 @@ func (l *Lag) Rested(due, now time.Time) {
 	}
 }
 
-func (l *Lag) markBehind() { l.Hub.behindUntil.Store(int64(started.Elapsed() + behindFor)) }
+func (l *Lag) markBehind() {
+	l.Hub.behindUntil.Store(int64(started.Elapsed() + behindFor))
+	procs.Raise()
+}
 
 // Behind reports that requests are waiting for the edge's processors. It needs no lock.
 func (h *Hub) Behind() bool { return int64(started.Elapsed()) < h.behindUntil.Load() }

@@ -3,11 +3,11 @@ package lines
 import (
 	"errors"
 	"net"
-	"runtime"
 
 	"golang.org/x/sys/unix"
 
 	"corvale.example/harrowgate/internal/base/descriptor"
+	"corvale.example/harrowgate/internal/base/procs"
 )
 
 type socket = *descriptor.Socket
@@ -21,7 +21,7 @@ type poller struct {
 }
 
 func (p *poller) start() (err error) {
-	for err == nil && len(p.sets) < (runtime.GOMAXPROCS(0)+1)/2 {
+	for err == nil && len(p.sets) < (procs.Most()+1)/2 {
 		err = p.addSet()
 	}
 	if err != nil {

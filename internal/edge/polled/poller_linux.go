@@ -3,7 +3,6 @@ package polled
 import (
 	"context"
 	"errors"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,6 +11,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/descriptor"
 	"corvale.example/harrowgate/internal/base/nowait"
+	"corvale.example/harrowgate/internal/base/procs"
 	"corvale.example/harrowgate/internal/edge/hub"
 )
 
@@ -28,8 +28,7 @@ const (
 	maxGather       = 2 * time.Millisecond
 
 	eventsPerWait = 1024
-	// idleWait is long, since each wait that blocks wakes Go's monitoring thread scores of times.
-	idleWait = time.Hour
+	idleWait      = time.Hour
 	// readSize is the most that one client is read in one turn.
 	readSize = 32 << 10
 )
@@ -62,7 +61,7 @@ const (
 func NewPoller[C Client](intake func() Intake[C]) (*Poller[C], error) {
 	sockets, err := descriptor.NewPoller[C](eventsPerWait)
 	return &Poller[C]{
-		sockets: sockets, readers: make(chan struct{}, runtime.GOMAXPROCS(0)-1),
+		sockets: sockets, readers: make(chan struct{}, procs.Most()-1),
 		workspaces: sync.Pool{New: func() any { return &workspace[C]{Intake: intake()} }},
 	}, err
 }
@@ -88,6 +87,11 @@ func (p *Poller[C]) Run(ctx context.Context, lag *hub.Lag) error {
 		return err
 	}
 	defer release()
+	alarm, err := descriptor.NewAlarm()
+	if err != nil {
+		return err
+	}
+	defer alarm.Close()
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	began := time.Now() // the latest turn
@@ -123,9 +127,7 @@ func (p *Poller[C]) Run(ctx context.Context, lag *hub.Lag) error {
 		}
 		gather := min(sinceLast*gatherClients/time.Duration(len(events)), time.Duration(p.sockets.Len())*gatherPerClient, maxGather)
 		if rest := gather - time.Since(began).Abs(); rest >= minGather {
-			// time.Sleep would round up to a millisecond.
-			nap := unix.NsecToTimespec(rest.Nanoseconds())
-			_ = unix.Nanosleep(&nap, nil)
+			alarm.Sleep(rest)
 		}
 	}
 	return nil
