@@ -245,6 +245,9 @@ func (c *Core) accept(now time.Duration, conn *Conn, r *Request, asker Asker) Ou
 	return Outcome{Rest: c.commands.pause(&cred.flow), Backlog: cred.pendingBytes > turnBytes}
 }
 
+// HasWork reports whether a request awaits its answer or its turn. Otherwise Tick may come a few times less often.
+func (c *Core) HasWork() bool { return c.Uplink.PendingBytes() > 0 || c.commands.waitingBytes > 0 }
+
 // Tick releases early arrivals whose predecessors never came, tells waiting
 // registrations that they still wait, and reaps silent connections.
 func (c *Core) Tick(now time.Duration) {

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/gather"
 	"corvale.example/harrowgate/internal/base/nowait"
 	"corvale.example/harrowgate/internal/base/procs"
 	"corvale.example/harrowgate/internal/base/sparselog"
@@ -259,7 +260,7 @@ func (a *Acceptor) shake(ctx context.Context, s *Socket, config *tls.Config) *tl
 	conn := tls.Server(s, config)
 	err := conn.Handshake()
 	h.yield()
-	s.transport = s.TCPConn
+	s.transport = gather.Direct(tcp)
 	if h.line != nil {
 		if err = h.finishLine(); err == nil {
 			_ = s.SetDeadline(time.Time{})

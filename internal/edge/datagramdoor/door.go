@@ -104,13 +104,14 @@ func (d *Door) Run(ctx context.Context) {
 	if len(d.sockets) > 0 {
 		readers.Go(func() { d.read(ctx) })
 	}
-	ticks, erasures := time.NewTicker(edge.TickInterval), time.NewTicker(time.Minute)
+	ticks, erasures := d.hub.NewTicker(), time.NewTicker(time.Minute)
 	defer ticks.Stop()
 	defer erasures.Stop()
 	watch, short := steady.NewStopwatch(), shortage{machine: dropCount{read: unsentPackets}}
 	for {
 		select {
 		case <-ticks.C:
+			ticks.Next()
 			d.countDrops()
 			now := watch.Elapsed()
 			short.tick(now, d.sent.Load(), d.hub.Behind())

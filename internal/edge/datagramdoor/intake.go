@@ -78,6 +78,7 @@ func (d *Door) serve(intakes ...*intake) {
 
 // serve takes arrivals that were this counter's when there were so many groups.
 func (c *counter) serve(groups int, lists ...[]*datagrams.Arrival) {
+	c.door.hub.Stir()
 	now := c.hub.Lock()
 	if c.generation > groups { // a split has just given some of them to another
 		c.hub.Unlock()

@@ -308,7 +308,7 @@ func (s *server) clientTLS() *tls.Config {
 }
 
 func tick(ctx context.Context, h *hub.Hub) {
-	ticker := time.NewTicker(edge.TickInterval)
+	ticker := h.NewTicker()
 	defer ticker.Stop()
 	primary, view, wentBack := -1, uint64(0), uint64(0)
 	for {
@@ -316,6 +316,7 @@ func tick(ctx context.Context, h *hub.Hub) {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
+			ticker.Next()
 		}
 		now := h.Lock()
 		h.Core.Tick(now)

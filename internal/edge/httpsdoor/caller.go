@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/acked"
+	"corvale.example/harrowgate/internal/base/gather"
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/accept"
 	"corvale.example/harrowgate/internal/edge/groups"
@@ -58,7 +59,7 @@ func (d *Door) newCaller(shaken net.Conn, heard []wire.Commit) *caller {
 	c.hub, c.guests = layout.Set[layout.Home(&c.identity)].Hub, make([]*groups.Guest, c.groupsRead())
 	c.seat.Place(c.hub, &c.identity)
 	socket := conn.NetConn().(*accept.Socket)
-	c.socket = &gatherer{ReadWriteCloser: socket.TCPConn}
+	c.socket = &gatherer{ReadWriteCloser: gather.Direct(socket.TCPConn)}
 	c.raw, _ = socket.SyscallConn() // it fails only for a nil connection
 	c.guard.Socket, c.guard.Close = c.raw, c.hangUp
 	socket.Divert(c.socket)

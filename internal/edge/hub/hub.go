@@ -50,6 +50,7 @@ type Hub struct {
 	dateOrigin  atomic.Uint64   // the cluster's date at started, in Unix milliseconds, or 0
 	behindUntil atomic.Int64    // since started
 	due         []chan struct{} // by replica
+	tickers     tickers
 
 	mu       sync.Mutex
 	real     realTime
@@ -110,10 +111,13 @@ func dispatch(signals []chan struct{}, sends []func()) {
 	}
 }
 
-// settle publishes the core's date, and appends the signals of its links that have something to send.
+// settle publishes the core's date, keeps its ticks coming, and appends the signals of its links that have something to send.
 func (h *Hub) settle(signals []chan struct{}) []chan struct{} {
 	if origin := h.Core.Uplink.Date(0); origin != h.dateOrigin.Load() {
 		h.dateOrigin.Store(origin)
+	}
+	if h.Core.HasWork() {
+		h.Stir()
 	}
 	due := h.Core.Uplink.CopiesDue()
 	if primary, ok := h.Core.Uplink.Due(); ok {

@@ -15,6 +15,7 @@ import (
 	"corvale.example/harrowgate/internal/base/congestion"
 	"corvale.example/harrowgate/internal/base/gather"
 	"corvale.example/harrowgate/internal/base/nowait"
+	"corvale.example/harrowgate/internal/base/steady"
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/edge/uplink"
@@ -391,7 +392,7 @@ func (l *link) appendOthers(frames []byte) []byte {
 
 func (l *link) write(ctx context.Context, conn *tls.Conn) error {
 	socket := conn.NetConn().(*gather.Socket)
-	pings := time.NewTicker(linkPing)
+	pings := time.NewTimer(linkPing)
 	defer pings.Stop()
 	rested := time.NewTimer(0)
 	defer rested.Stop()
@@ -410,6 +411,7 @@ func (l *link) write(ctx context.Context, conn *tls.Conn) error {
 		case <-ctx.Done():
 			return nil
 		case <-pings.C:
+			pings.Reset(steady.UntilNext(linkPing))
 			frames = l.appendKeys(l.appendPing(frames[:0]), conn)
 		case <-l.keysDue:
 			frames = l.appendKeys(frames[:0], conn)

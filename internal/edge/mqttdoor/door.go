@@ -97,14 +97,12 @@ func (c *client) expiryClock(now time.Duration) uint64 {
 
 // watch keeps what is known of the groups up to date, until ctx ends.
 func (h *home) watch(ctx context.Context) {
-	ticker := time.NewTicker(50 * time.Millisecond)
-	defer ticker.Stop()
 	for {
 		h.keepLease()
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
+		case <-time.After(steady.UntilNext(50 * time.Millisecond)):
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/gather"
 	"corvale.example/harrowgate/internal/base/spare"
 	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/edge/reads"
@@ -37,6 +38,8 @@ func (l *link) run(ctx context.Context) {
 	r := l.relay
 	conn, err := r.dialer.Dial(ctx, l.id.Replica)
 	if err == nil {
+		socket := conn.NetConn().(*gather.Socket)
+		socket.Conn = gather.Direct(socket.Conn)
 		context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })
 		r.hub.Workers.Go(func() { l.write(ctx, conn) })
 		err = l.read(conn)

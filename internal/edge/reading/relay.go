@@ -10,7 +10,6 @@ import (
 	"corvale.example/harrowgate/internal/base/nowait"
 	"corvale.example/harrowgate/internal/base/spare"
 	"corvale.example/harrowgate/internal/base/steady"
-	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/edge/links"
 	"corvale.example/harrowgate/internal/edge/reads"
@@ -44,7 +43,7 @@ func NewRelay(ctx context.Context, h *hub.Hub, dialer *links.Links, seed uint64)
 
 // Run passes between the two cores what the read side needs of the other.
 func (r *Relay) Run(ctx context.Context) {
-	ticker := time.NewTicker(edge.TickInterval)
+	ticker := r.hub.NewTicker()
 	defer ticker.Stop()
 	confirmed := make(chan reads.Confirmation, 1) // there is one barrier at a time
 	permitted := make(chan *wire.FleetAnswer, 1)
@@ -68,7 +67,11 @@ func (r *Relay) Run(ctx context.Context) {
 			cluster := r.hub.Core.Cluster(r.hub.Lock())
 			r.hub.Unlock()
 			r.core.Tick(r.lock(), cluster)
+			if r.core.Stats().Readers > 0 {
+				r.hub.Stir()
+			}
 			r.mu.Unlock()
+			ticker.Next()
 		}
 	}
 }
@@ -86,6 +89,7 @@ func (r *Relay) With(f func(now time.Duration, core *reads.Core)) {
 
 // Ask is reads.Core.Ask.
 func (r *Relay) Ask(client *reads.Client, request *reads.Request) {
+	r.hub.Stir()
 	defer r.mu.Unlock()
 	r.core.Ask(r.lock(), client, request)
 }

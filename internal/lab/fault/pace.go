@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"corvale.example/harrowgate/internal/base/gather"
 )
 
 // piece is the most that a capped connection moves in one turn, so that a large transfer
@@ -46,7 +48,8 @@ type cappedConn struct {
 	in, out pace
 }
 
-func (b *bandwidth) wrap(c net.Conn) net.Conn { return &cappedConn{Conn: c, of: b} }
+// wrap hides that c is plain TCP, so it makes the system calls that a node would make on that.
+func (b *bandwidth) wrap(c net.Conn) net.Conn { return &cappedConn{Conn: gather.Direct(c), of: b} }
 
 // turn is the part of p that may move at once.
 func (c *cappedConn) turn(p []byte) []byte {
