@@ -1,6 +1,6 @@
 //go:build unix
 
-// Package procs has a server use only as many of Go's processors as its load needs.
+// Package procs has a server use only a few of Go's processors while those keep up.
 //
 // While a processor is idle, Go wakes a thread for it whenever one goroutine hands work to another. At a light
 // load those wake-ups cost more than the work. See journal/few-processors.md.
@@ -8,7 +8,6 @@ package procs
 
 import (
 	"context"
-	"math"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -20,14 +19,16 @@ import (
 const (
 	// sampleEvery is how often the load is measured.
 	sampleEvery = 50 * time.Millisecond
-	// The process is short of processors if it has used over fullShare of them, or a sample is over lateAfter late.
-	fullShare = 0.9
+	// The load is judged over each judgeEvery, which is longer than a small heap takes to collect.
+	judgeEvery = 5 * sampleEvery
+	// Few processors are too few if they are in use for over fullShare of the time, or a sample is over lateAfter late.
+	fullShare = 0.85
 	lateAfter = 15 * time.Millisecond
-	// It gives processors up after calmFor without a shortage.
-	calmFor = 500 * time.Millisecond
-	// One processor serves a load of up to aloneUpTo cores. A greater load gets headroom times as many as it uses.
-	aloneUpTo = 0.65
-	headroom  = 2
+	// They are tried when the load would take at most trialShare of them. It then falls by about a third.
+	trialShare = 1.1
+	// A trial has failed if it ends within trialTime. The next then waits twice as long as the last, up to longestPause.
+	trialTime    = 2 * time.Second
+	longestPause = 16 * time.Second
 )
 
 var (
@@ -46,64 +47,79 @@ func Most() int {
 // Raise says that work is waiting for a processor, or is about to. The process soon has all of them. It never waits.
 func Raise() { nowait.Send(raised) }
 
-// Follow keeps GOMAXPROCS between least and its present value, until ctx ends. A process runs it at most once at a time.
-func Follow(ctx context.Context, least int) {
-	g := governor{least: least, most: Most(), count: Most()}
-	most.Store(int32(g.most))
-	defer runtime.GOMAXPROCS(g.most)
+// Follow sets GOMAXPROCS to few whenever those keep up, and otherwise to its present value, until ctx ends.
+// A process runs it at most once at a time.
+func Follow(ctx context.Context, few int) {
+	all := Most()
+	if few >= all {
+		return
+	}
+	most.Store(int32(all))
+	defer runtime.GOMAXPROCS(all)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for watch, spent := steady.NewStopwatch(), processorTime(); ; {
-		wait := steady.UntilNext(sampleEvery)
+	g := governor{few: float64(few), judged: reading{spent: processorTime()}}
+	for watch := steady.NewStopwatch(); ; {
+		wait, wasFew := steady.UntilNext(sampleEvery), g.isFew
 		due := watch.Elapsed() + wait
 		timer.Reset(wait)
 		select {
 		case <-ctx.Done():
 			return
 		case <-raised:
-			g.raise()
+			g.raise(watch.Elapsed())
 		case <-timer.C:
 			now := watch.Elapsed()
-			g.sample(now, processorTime()-spent, now-due)
+			g.sample(now, now-due, processorTime)
 		}
-		if g.count != runtime.GOMAXPROCS(0) {
-			runtime.GOMAXPROCS(g.count) // which stops the world, after any collection that is under way
+		// A change stops the world, after any collection that is under way.
+		if g.isFew && !wasFew {
+			runtime.GOMAXPROCS(few)
+		} else if wasFew && !g.isFew {
+			runtime.GOMAXPROCS(all)
 		}
 	}
 }
 
-// A governor decides how many processors there are.
+// A governor decides whether there are few processors, or all.
 type governor struct {
-	least, most, count int
+	few    float64
+	isFew  bool
+	judged reading
 
-	last, calm reading // the latest sample, and the one since which there has been no shortage
+	triedAt time.Duration // when they last became few
+	shortAt time.Duration // when work last had to wait
+	pause   time.Duration // from then until the next trial, beyond judgeEvery
 }
 
 // A reading is the processor time that had been spent by some time.
 type reading struct{ at, spent time.Duration }
 
-// loadSince returns how many cores were in use, on average.
-func (r reading) loadSince(earlier reading) float64 {
-	return float64(r.spent-earlier.spent) / float64(max(r.at-earlier.at, sampleEvery))
-}
-
-func (g *governor) raise() { g.count, g.calm = g.most, g.last }
-
-// sample takes the processor time so far, and for how long this call has waited to run.
-func (g *governor) sample(now, spent, late time.Duration) {
-	before := g.last
-	g.last = reading{now, spent}
+func (g *governor) raise(now time.Duration) {
 	switch {
-	case late > lateAfter || g.last.loadSince(before) > fullShare*float64(g.count):
-		g.raise()
-	case now-g.calm.at >= calmFor:
-		g.count, g.calm = min(max(needed(g.last.loadSince(g.calm)), g.least), g.most), g.last
+	case !g.isFew:
+	case now-g.triedAt < trialTime:
+		g.pause = min(max(2*g.pause, judgeEvery), longestPause)
+	default:
+		g.pause = 0
 	}
+	g.isFew, g.shortAt = false, now
 }
 
-func needed(load float64) int {
-	if load <= aloneUpTo {
-		return 1
+// sample is told how long it has waited to run.
+func (g *governor) sample(now, late time.Duration, spent func() time.Duration) {
+	if late > lateAfter {
+		g.raise(now)
 	}
-	return int(math.Ceil(load * headroom))
+	before := g.judged
+	if now-before.at < judgeEvery-sampleEvery/2 {
+		return
+	}
+	g.judged = reading{now, spent()}
+	switch share := float64(g.judged.spent-before.spent) / float64(now-before.at) / g.few; {
+	case g.isFew && share > fullShare:
+		g.raise(now)
+	case !g.isFew && share <= trialShare && now-g.shortAt >= judgeEvery+g.pause:
+		g.isFew, g.triedAt = true, now
+	}
 }
