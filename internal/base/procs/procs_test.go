@@ -1,0 +1,89 @@
+//go:build unix
+
+package procs
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"testing"
+	"time"
+)
+
+// A process takes a load that costs one thing on one processor, and another on all.
+type process struct {
+	governor
+	now, spent time.Duration
+}
+
+// run returns the share of the time for which it had one processor.
+func (p *process) run(length time.Duration, onOne, onAll float64) float64 {
+	var few time.Duration
+	for end := p.now + length; p.now < end; {
+		load := onAll
+		if p.isFew {
+			load, few = min(onOne, 1), few+sampleEvery
+		}
+		p.now, p.spent = p.now+sampleEvery, p.spent+time.Duration(load*float64(sampleEvery))
+		p.sample(p.now, 0, func() time.Duration { return p.spent })
+	}
+	return float64(few) / float64(length)
+}
+
+func TestOneProcessorServesWhileItKeepsUp(t *testing.T) {
+	for name, c := range map[string]struct{ onOne, onAll, least, most float64 }{
+		"idle":                       {0.01, 0.03, 0.99, 1},
+		"cheaper on one":             {0.6, 0.95, 0.99, 1},
+		"too much, as a trial shows": {0.95, 1.05, 0.001, 0.03},
+		"plainly too much":           {1.5, 2, 0, 0},
+	} {
+		p := process{governor: governor{few: 1}}
+		if share := p.run(5*time.Minute, c.onOne, c.onAll); share < c.least || share > c.most {
+			t.Errorf("%s: it had one processor for %.3f of the time", name, share)
+		}
+	}
+}
+
+func TestAShortageBringsAllProcessorsForAWhile(t *testing.T) {
+	for name, shortage := range map[string]func(*process){
+		"work waits":       func(p *process) { p.raise(p.now) },
+		"a sample is late": func(p *process) { p.sample(p.now, 2*lateAfter, func() time.Duration { return p.spent }) },
+		"the load grows":   func(p *process) { p.run(2*judgeEvery, 3, 3) },
+	} {
+		p := process{governor: governor{few: 1}}
+		p.run(time.Minute, 0.1, 0.2)
+		if shortage(&p); p.isFew {
+			t.Errorf("%s, and it keeps one processor", name)
+		}
+		if p.run(judgeEvery-sampleEvery, 0.1, 0.2); p.isFew {
+			t.Errorf("%s, and it is back to one at once", name)
+		}
+		if p.run(2*judgeEvery, 0.1, 0.2); !p.isFew {
+			t.Errorf("%s, and it keeps all for too long", name)
+		}
+	}
+}
+
+func TestFollowSetsGoAndLeavesItAsItWas(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(3))
+	ctx, stop := context.WithCancel(t.Context())
+	var following sync.WaitGroup
+	following.Go(func() { Follow(ctx, 1) })
+	for runtime.GOMAXPROCS(0) != 1 {
+		time.Sleep(time.Millisecond)
+	}
+	if Most() != 3 {
+		t.Errorf("pools would be sized for %d processors, want 3", Most())
+	}
+	for runtime.GOMAXPROCS(0) != 3 {
+		Raise()
+		time.Sleep(time.Millisecond)
+	}
+	for runtime.GOMAXPROCS(0) != 1 {
+		time.Sleep(time.Millisecond)
+	}
+	stop()
+	if following.Wait(); runtime.GOMAXPROCS(0) != 3 {
+		t.Errorf("it left %d processors, want 3", runtime.GOMAXPROCS(0))
+	}
+}
