@@ -19,21 +19,24 @@ import (
 const (
 	// sampleEvery is how often the load is measured.
 	sampleEvery = 50 * time.Millisecond
-	// The load is judged over each judgeEvery, which is longer than a small heap takes to collect.
-	judgeEvery = 5 * sampleEvery
-	// Few processors are too few if they are in use for over fullShare of the time, or a sample is over lateAfter late.
-	fullShare = 0.85
-	lateAfter = 15 * time.Millisecond
+	// Few processors are too few if they are in use for over fullShare of so many samples. That is longer than a small heap takes to collect.
+	fullShare, samples = 0.85, 5
+	// So they are if they have no rest in two samples, or if a sample is over lateAfter late.
+	restlessShare = 0.97
+	lateAfter     = 15 * time.Millisecond
 	// They are tried when the load would take at most trialShare of them. It then falls by about a third.
 	trialShare = 1.1
-	// A trial has failed if it ends within trialTime. The next then waits twice as long as the last, up to longestPause.
-	trialTime    = 2 * time.Second
-	longestPause = 16 * time.Second
+	// A trial has failed if it ends within trialTime. The pause before the next is then twice the last, and otherwise leastPause.
+	trialTime                = 2 * time.Second
+	leastPause, longestPause = samples * sampleEvery, 16 * time.Second
+	// A load counts hurriedWeight times if clients wait for each step of it.
+	hurriedWeight = 2
 )
 
 var (
-	most   atomic.Int32 // 0 unless Follow runs
-	raised = make(chan struct{}, 1)
+	most    atomic.Int32 // 0 until Follow has begun
+	raised  = make(chan struct{}, 1)
+	hurried atomic.Bool
 )
 
 // Most returns how many processors the process may come to use. Pools and limits are sized by it.
@@ -44,8 +47,15 @@ func Most() int {
 	return runtime.GOMAXPROCS(0)
 }
 
-// Raise says that work is waiting for a processor, or is about to. The process soon has all of them. It never waits.
+// Raise says that work is waiting for a processor, or is about to. The process soon has all of them, for a while. It never waits.
 func Raise() { nowait.Send(raised) }
+
+// Hurry says that some client will ask for more as soon as it has its answer. Any queue for a processor slows such a one.
+func Hurry() {
+	if !hurried.Load() {
+		hurried.Store(true)
+	}
+}
 
 // Follow sets GOMAXPROCS to few whenever those keep up, and otherwise to its present value, until ctx ends.
 // A process runs it at most once at a time.
@@ -58,7 +68,7 @@ func Follow(ctx context.Context, few int) {
 	defer runtime.GOMAXPROCS(all)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	g := governor{few: float64(few), judged: reading{spent: processorTime()}}
+	g := governor{few: float64(few)}
 	for watch := steady.NewStopwatch(); ; {
 		wait, wasFew := steady.UntilNext(sampleEvery), g.isFew
 		due := watch.Elapsed() + wait
@@ -70,7 +80,7 @@ func Follow(ctx context.Context, few int) {
 			g.raise(watch.Elapsed())
 		case <-timer.C:
 			now := watch.Elapsed()
-			g.sample(now, now-due, processorTime)
+			g.sample(reading{now, processorTime(), hurried.Swap(false)}, now-due)
 		}
 		// A change stops the world, after any collection that is under way.
 		if g.isFew && !wasFew {
@@ -83,43 +93,50 @@ func Follow(ctx context.Context, few int) {
 
 // A governor decides whether there are few processors, or all.
 type governor struct {
-	few    float64
-	isFew  bool
-	judged reading
+	few      float64
+	isFew    bool
+	readings [samples + 1]reading // the newest first
 
-	triedAt time.Duration // when they last became few
-	shortAt time.Duration // when work last had to wait
-	pause   time.Duration // from then until the next trial, beyond judgeEvery
+	changedAt time.Duration
+	pause     time.Duration // before the next trial
 }
 
-// A reading is the processor time that had been spent by some time.
-type reading struct{ at, spent time.Duration }
+// A reading is the processor time that had been spent by some time, and whether Hurry was called since the last.
+type reading struct {
+	at, spent time.Duration
+	hurried   bool
+}
 
 func (g *governor) raise(now time.Duration) {
-	switch {
-	case !g.isFew:
-	case now-g.triedAt < trialTime:
-		g.pause = min(max(2*g.pause, judgeEvery), longestPause)
-	default:
+	if !g.isFew {
+		return
+	}
+	if now-g.changedAt >= trialTime {
 		g.pause = 0
 	}
-	g.isFew, g.shortAt = false, now
+	g.isFew, g.changedAt, g.pause = false, now, min(max(2*g.pause, leastPause), longestPause)
 }
 
 // sample is told how long it has waited to run.
-func (g *governor) sample(now, late time.Duration, spent func() time.Duration) {
-	if late > lateAfter {
-		g.raise(now)
+func (g *governor) sample(r reading, late time.Duration) {
+	copy(g.readings[1:], g.readings[:])
+	g.readings[0] = r
+	share, since := g.share(samples), r.at-g.changedAt
+	if r.hurried {
+		share *= hurriedWeight
 	}
-	before := g.judged
-	if now-before.at < judgeEvery-sampleEvery/2 {
-		return
+	switch {
+	case g.isFew: // the samples from before a trial do not count against it
+		if late > lateAfter || since >= 2*sampleEvery && g.share(2) > restlessShare || since >= samples*sampleEvery && share > fullShare {
+			g.raise(r.at)
+		}
+	case late <= lateAfter && share <= trialShare && since >= max(g.pause, leastPause):
+		g.isFew, g.changedAt = true, r.at
 	}
-	g.judged = reading{now, spent()}
-	switch share := float64(g.judged.spent-before.spent) / float64(now-before.at) / g.few; {
-	case g.isFew && share > fullShare:
-		g.raise(now)
-	case !g.isFew && share <= trialShare && now-g.shortAt >= judgeEvery+g.pause:
-		g.isFew, g.triedAt = true, now
-	}
+}
+
+// share returns how much of the few processors the latest samples have taken.
+func (g *governor) share(samples int) float64 {
+	last, first := g.readings[0], g.readings[samples]
+	return float64(last.spent-first.spent) / float64(max(last.at-first.at, 1)) / g.few
 }

@@ -14,6 +14,7 @@ import (
 type process struct {
 	governor
 	now, spent time.Duration
+	hurried    bool
 }
 
 // run returns the share of the time for which it had one processor.
@@ -25,7 +26,7 @@ func (p *process) run(length time.Duration, onOne, onAll float64) float64 {
 			load, few = min(onOne, 1), few+sampleEvery
 		}
 		p.now, p.spent = p.now+sampleEvery, p.spent+time.Duration(load*float64(sampleEvery))
-		p.sample(p.now, 0, func() time.Duration { return p.spent })
+		p.sample(reading{p.now, p.spent, p.hurried}, 0)
 	}
 	return float64(few) / float64(length)
 }
@@ -44,21 +45,28 @@ func TestOneProcessorServesWhileItKeepsUp(t *testing.T) {
 	}
 }
 
+func TestClientsThatWaitGetAllProcessorsAtHalfTheLoad(t *testing.T) {
+	p := process{governor: governor{few: 1}, hurried: true}
+	if light, heavy := p.run(time.Minute, 0.3, 0.45), p.run(time.Minute, 0.6, 0.95); light < 0.99 || heavy > 0.01 {
+		t.Errorf("it had one processor for %.3f of a light load, and for %.3f of a heavy one", light, heavy)
+	}
+}
+
 func TestAShortageBringsAllProcessorsForAWhile(t *testing.T) {
 	for name, shortage := range map[string]func(*process){
 		"work waits":       func(p *process) { p.raise(p.now) },
-		"a sample is late": func(p *process) { p.sample(p.now, 2*lateAfter, func() time.Duration { return p.spent }) },
-		"the load grows":   func(p *process) { p.run(2*judgeEvery, 3, 3) },
+		"a sample is late": func(p *process) { p.sample(reading{at: p.now, spent: p.spent}, 2*lateAfter) },
+		"the load grows":   func(p *process) { p.run(2*sampleEvery, 3, 3) },
 	} {
 		p := process{governor: governor{few: 1}}
 		p.run(time.Minute, 0.1, 0.2)
 		if shortage(&p); p.isFew {
 			t.Errorf("%s, and it keeps one processor", name)
 		}
-		if p.run(judgeEvery-sampleEvery, 0.1, 0.2); p.isFew {
+		if p.run(leastPause-sampleEvery, 0.1, 0.2); p.isFew {
 			t.Errorf("%s, and it is back to one at once", name)
 		}
-		if p.run(2*judgeEvery, 0.1, 0.2); !p.isFew {
+		if p.run(2*leastPause, 0.1, 0.2); !p.isFew {
 			t.Errorf("%s, and it keeps all for too long", name)
 		}
 	}

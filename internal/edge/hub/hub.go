@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/nowait"
+	"corvale.example/harrowgate/internal/base/procs"
 	"corvale.example/harrowgate/internal/base/sparselog"
 	"corvale.example/harrowgate/internal/base/steady"
 	"corvale.example/harrowgate/internal/edge"
@@ -117,7 +118,9 @@ func (h *Hub) settle(signals []chan struct{}) []chan struct{} {
 		h.dateOrigin.Store(origin)
 	}
 	if h.Core.HasWork() {
-		h.Stir()
+		if h.Stir(); h.Core.Uplink.Patience() == 0 {
+			procs.Hurry()
+		}
 	}
 	due := h.Core.Uplink.CopiesDue()
 	if primary, ok := h.Core.Uplink.Due(); ok {

@@ -27,6 +27,7 @@ func (l *Lag) Turn(began time.Time, drained bool) {
 	case l.since.IsZero():
 		l.since = began
 	case began.Sub(l.since) >= behindAfter:
+		procs.Raise()
 		l.markBehind()
 	}
 }
@@ -39,10 +40,7 @@ func (l *Lag) Rested(due, now time.Time) {
 	}
 }
 
-func (l *Lag) markBehind() {
-	l.Hub.behindUntil.Store(int64(started.Elapsed() + behindFor))
-	procs.Raise()
-}
+func (l *Lag) markBehind() { l.Hub.behindUntil.Store(int64(started.Elapsed() + behindFor)) }
 
 // Behind reports that requests are waiting for the edge's processors. It needs no lock.
 func (h *Hub) Behind() bool { return int64(started.Elapsed()) < h.behindUntil.Load() }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/gather"
+	"corvale.example/harrowgate/internal/base/procs"
 	"corvale.example/harrowgate/internal/base/spare"
 	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/edge/reads"
@@ -85,6 +86,9 @@ func (l *link) read(conn *tls.Conn) error {
 		size, err := wire.FrameSize(header, wire.MaxFrame)
 		if err != nil {
 			return err
+		}
+		if !l.id.Feed {
+			procs.Hurry() // a reader that is behind asks for more at once
 		}
 		var frame []byte
 		if size >= largeFrame && !l.id.Feed {
