@@ -9,6 +9,7 @@ package procs
 import (
 	"context"
 	"runtime"
+	"runtime/metrics"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +32,8 @@ const (
 	leastPause, longestPause = samples * sampleEvery, 16 * time.Second
 	// A load counts hurriedWeight times if clients wait for each step of it.
 	hurriedWeight = 2
+	// The count cannot change during a collection. So each of few processors has at most so much to scan, which takes a fraction of a second.
+	maxScanned = 256 << 20
 )
 
 var (
@@ -68,7 +71,7 @@ func Follow(ctx context.Context, few int) {
 	defer runtime.GOMAXPROCS(all)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	g := governor{few: float64(few)}
+	g, scanned := governor{few: float64(few)}, []metrics.Sample{{Name: "/gc/scan/total:bytes"}}
 	for watch := steady.NewStopwatch(); ; {
 		wait, wasFew := steady.UntilNext(sampleEvery), g.isFew
 		due := watch.Elapsed() + wait
@@ -80,7 +83,9 @@ func Follow(ctx context.Context, few int) {
 			g.raise(watch.Elapsed())
 		case <-timer.C:
 			now := watch.Elapsed()
-			g.sample(reading{now, processorTime(), hurried.Swap(false)}, now-due)
+			metrics.Read(scanned)
+			unfit := now-due > lateAfter || scanned[0].Value.Uint64() > uint64(few)*maxScanned
+			g.sample(reading{now, processorTime(), hurried.Swap(false)}, unfit)
 		}
 		// A change stops the world, after any collection that is under way.
 		if g.isFew && !wasFew {
@@ -117,8 +122,8 @@ func (g *governor) raise(now time.Duration) {
 	g.isFew, g.changedAt, g.pause = false, now, min(max(2*g.pause, leastPause), longestPause)
 }
 
-// sample is told how long it has waited to run.
-func (g *governor) sample(r reading, late time.Duration) {
+// sample is told whether few processors are unfit whatever the load.
+func (g *governor) sample(r reading, unfit bool) {
 	copy(g.readings[1:], g.readings[:])
 	g.readings[0] = r
 	share, since := g.share(samples), r.at-g.changedAt
@@ -127,10 +132,10 @@ func (g *governor) sample(r reading, late time.Duration) {
 	}
 	switch {
 	case g.isFew: // the samples from before a trial do not count against it
-		if late > lateAfter || since >= 2*sampleEvery && g.share(2) > restlessShare || since >= samples*sampleEvery && share > fullShare {
+		if unfit || since >= 2*sampleEvery && g.share(2) > restlessShare || since >= samples*sampleEvery && share > fullShare {
 			g.raise(r.at)
 		}
-	case late <= lateAfter && share <= trialShare && since >= max(g.pause, leastPause):
+	case !unfit && share <= trialShare && since >= max(g.pause, leastPause):
 		g.isFew, g.changedAt = true, r.at
 	}
 }

@@ -26,7 +26,7 @@ func (p *process) run(length time.Duration, onOne, onAll float64) float64 {
 			load, few = min(onOne, 1), few+sampleEvery
 		}
 		p.now, p.spent = p.now+sampleEvery, p.spent+time.Duration(load*float64(sampleEvery))
-		p.sample(reading{p.now, p.spent, p.hurried}, 0)
+		p.sample(reading{p.now, p.spent, p.hurried}, false)
 	}
 	return float64(few) / float64(length)
 }
@@ -55,7 +55,7 @@ func TestClientsThatWaitGetAllProcessorsAtHalfTheLoad(t *testing.T) {
 func TestAShortageBringsAllProcessorsForAWhile(t *testing.T) {
 	for name, shortage := range map[string]func(*process){
 		"work waits":       func(p *process) { p.raise(p.now) },
-		"a sample is late": func(p *process) { p.sample(reading{at: p.now, spent: p.spent}, 2*lateAfter) },
+		"a sample is late": func(p *process) { p.sample(reading{at: p.now, spent: p.spent}, true) },
 		"the load grows":   func(p *process) { p.run(2*sampleEvery, 3, 3) },
 	} {
 		p := process{governor: governor{few: 1}}
