@@ -30,6 +30,17 @@ func (h *hooks) CompactSnapshots() { h.compact = true }
 
 func (h *hooks) KeepStranded() { h.strands = true }
 
+func (h *hooks) BeLean() {
+	h.lean = true
+	(*Table)(h).expireTimed()
+}
+
+func (h *hooks) SnapshotOnce() tablehook.Snapshot {
+	s := (*Table)(h).Snapshot()
+	s.once = true
+	return s
+}
+
 // Upgrade gives the rules of version 2 to a table that was loaded from a snapshot of version 1.
 //
 // Deprecated: a table from New has them already.

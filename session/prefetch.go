@@ -8,6 +8,7 @@ import (
 type upcoming struct {
 	slots, history, earlier flat.Lookups
 	registrations, closes   int
+	evicted                 uint64     // how many sessions had lost their slots at the last Prefetch
 	likely                  flat.Ref   // see LikelyReceipt
 	removed                 []flat.Ref // scratch
 }
@@ -28,7 +29,9 @@ func (h *hooks) Expect(intent tablehook.Intent, credential *Key, receipt flat.Re
 
 func (h *hooks) SetLatch(latch *flat.Latch) { h.history.Latch = latch }
 
-func (h *hooks) ScoutReceipts(refs []flat.Ref, hashes []uint64) { h.history.Scout(refs, hashes, true) }
+func (h *hooks) ScoutReceipts(refs []flat.Ref, hashes []uint64) {
+	h.history.Scout(refs, hashes)
+}
 
 func (h *hooks) LikelyReceipt(r flat.Ref) { h.upcoming.likely = r }
 
@@ -38,8 +41,11 @@ func (h *hooks) Prefetch() {
 	if t.history.Len() >= t.limits.Receipts {
 		u.removed = t.history.PrefetchRemovals(u.removed[:0], t.history.Oldest(), u.registrations+u.closes)
 	}
-	if t.slots.Len() >= t.limits.Slots {
-		u.removed = t.slots.PrefetchRemovals(u.removed[:0], t.victim(), u.registrations)
+	// How many of the last group's registrations took a slot says how many of these will.
+	evicted := t.counts.Evicted + t.counts.Yielded
+	evictions := min(u.registrations, 2*int(evicted-u.evicted))
+	if u.evicted = evicted; t.slots.Len() >= t.limits.Slots {
+		u.removed = t.slots.PrefetchRemovals(u.removed[:0], t.victim(), evictions)
 		for _, r := range u.removed {
 			s := t.slots.At(r)
 			u.history.AddLikely(t.slots.KeyAt(r), s.memory)
@@ -49,7 +55,11 @@ func (h *hooks) Prefetch() {
 			}
 		}
 	}
-	live, remembered := t.slots.Prefetch(&u.slots), t.history.Prefetch(&u.history)
+	prefetchHistory := t.history.Prefetch
+	if t.staysInPlace() {
+		prefetchHistory = t.history.PrefetchInPlace
+	}
+	live, remembered := t.slots.Prefetch(&u.slots), prefetchHistory(&u.history)
 	for _, r := range live {
 		if s := t.slots.At(r); s.ring != 0 {
 			flat.Fetch(&t.rings.At(s.ring)[s.watermark%MaxWindow])

@@ -40,13 +40,32 @@ func (t *Table) Roomy() bool { return t.upgraded && t.history.Len() < t.promiseL
 // Protected returns the number of protected receipts. Only Advance makes their time run out.
 func (t *Table) Protected() int { return t.protected }
 
+// A protection says how that of a credential's newest receipt will end.
+type protection uint8
+
+const (
+	unprotected protection = iota
+	queued                 // the credential is set aside in history, until expireProtection comes to it
+	timed                  // the credential is in its place, and header.isTimed says whether it has ended
+)
+
+func (t *Table) isProtected(m *memory) bool { return m.protection == queued || t.isTimed(m) }
+
 // protect protects the newest receipt of r for a lease from lastUse, and returns r for writing.
 func (t *Table) protect(r flat.Ref, lastUse, usedAt time.Duration) *memory {
-	m := t.history.SetAside(r)
-	if !m.protected {
-		t.protected++
+	m := t.history.Edit(r)
+	t.countTimed(m, -1)
+	m.lastUse, m.usedAt = lastUse, usedAt
+	if m.protection != queued && t.staysInPlace() {
+		m.protection = timed
+		t.countTimed(m, +1)
+	} else {
+		t.history.SetAside(r)
+		if m.protection != queued {
+			t.protected++
+		}
+		m.protection = queued
 	}
-	m.protected, m.lastUse, m.usedAt = true, lastUse, usedAt
 	t.fold(uint64(lastUse), uint64(t.protected))
 	return m
 }
@@ -55,18 +74,28 @@ func (t *Table) protect(r flat.Ref, lastUse, usedAt time.Duration) *memory {
 // have renewed the session.
 func (t *Table) askedAfter(credential *Key, id ID) {
 	r := t.history.Find(credential)
-	if m := t.memoryAt(r); m.protected && m.kept[0].id == id {
+	if m := t.memoryAt(r); t.isProtected(m) && m.kept[0].id == id {
 		t.protect(r, t.clock, t.usedNow())
 	}
+}
+
+// use returns r for writing, after moving it to the back if the table keeps its order.
+func (t *Table) use(r flat.Ref) *memory {
+	if t.history.At(r).protection != queued && t.staysInPlace() {
+		return t.history.Edit(r)
+	}
+	return t.history.Use(r)
 }
 
 // release ends any protection of r's newest receipt. If its client has finished
 // with it, the replies go too.
 func (t *Table) release(r flat.Ref, finished bool) {
-	if t.history.At(r).protected {
-		m := t.history.Use(r)
-		m.protected, m.lastUse, m.usedAt = false, 0, 0
-		t.protected--
+	if t.isProtected(t.history.At(r)) {
+		m := t.use(r)
+		if t.countTimed(m, -1); m.protection == queued {
+			t.protected--
+		}
+		m.protection = unprotected
 		t.fold(uint64(m.latest), uint64(t.protected))
 	}
 	if finished && t.history.At(r).replies > 0 {
@@ -77,11 +106,25 @@ func (t *Table) release(r flat.Ref, finished bool) {
 // expireProtection goes by when sessions ended, so a receipt can be protected
 // for up to a lease after that.
 func (t *Table) expireProtection() {
+	t.expireTimed()
 	for range expirePerAdvance {
 		r := t.history.OldestAside()
 		if r == 0 || t.clock-t.history.At(r).lastUse < t.limits.Lease {
 			return
 		}
 		t.release(r, false)
+	}
+}
+
+// oldestUnprotected returns the credential that is next to be forgotten. There must be one. Those ahead of it have timed
+// protections, which join the queue. Each does so once, and a crowded table makes no more of them.
+func (t *Table) oldestUnprotected() flat.Ref {
+	for {
+		r := t.history.Oldest()
+		m := t.history.At(r)
+		if !t.isTimed(m) {
+			return r
+		}
+		t.protect(r, m.lastUse, m.usedAt)
 	}
 }

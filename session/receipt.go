@@ -39,11 +39,11 @@ type memory struct {
 	refused [2]uint16
 
 	// Of kept[0].
-	replies   uint8 // how many it keeps: the last is here, and any others in Table.earlier
-	protected bool  // it is not forgotten, nor are its replies
-	last      outcome
-	lastUse   time.Duration // while it is protected
-	usedAt    time.Duration // likewise; see slot.usedAt
+	replies    uint8      // how many it keeps: the last is here, and any others in Table.earlier
+	protection protection // while that lasts it is not forgotten, nor are its replies
+	last       outcome
+	lastUse    time.Duration // while it is protected
+	usedAt     time.Duration // likewise; see slot.usedAt
 }
 
 // stub is a stored receipt, less the bits in memory.refused, which pack better there.
@@ -91,7 +91,9 @@ func (t *Table) Receipt(applied Commit, credential Key, id ID) Receipt {
 
 // recall returns the memory of a credential, which for one that is not
 // remembered holds only the table's horizon. It is valid until the next call.
-func (t *Table) recall(credential *Key) *memory { return t.memoryAt(t.history.Find(credential)) }
+func (t *Table) recall(credential *Key) *memory {
+	return t.memoryAt(t.history.FindLikely(credential, t.upcoming.likely))
+}
 
 func (t *Table) memoryAt(r flat.Ref) *memory {
 	if r != 0 {
@@ -116,7 +118,7 @@ func (t *Table) remember(credential *Key, s *slot, how ending) {
 	if protect {
 		m = t.protect(r, s.lastUse, s.usedAt)
 	} else {
-		m = t.history.Use(r)
+		m = t.use(r)
 	}
 	if t.strands {
 		t.findStranded(credential, m, s, how)
@@ -146,7 +148,7 @@ func (t *Table) remember(credential *Key, s *slot, how ending) {
 func (t *Table) overfull() bool { return t.history.Len() > max(t.limits.Receipts, t.protected) }
 
 func (t *Table) forgetOldest() {
-	r := t.history.Oldest()
+	r := t.oldestUnprotected()
 	m := t.history.Edit(r)
 	t.horizon = max(t.horizon, m.latest)
 	t.dropReplies(m)

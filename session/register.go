@@ -105,7 +105,7 @@ func (t *Table) RegisterInto(a *Admission, at Commit, r *Registration) {
 	case Passing:
 		t.makeRoom(r, o)
 		a.Voucher = t.grantVoucher(r, o.memory)
-		a.Session = t.pass(r)
+		a.Session = t.pass(r, o.memory)
 	case Outdated:
 		t.askedAfter(&r.Credential, a.Receipt.Session)
 		t.counts.Outdated++
@@ -203,16 +203,16 @@ func (t *Table) decide(committed Commit, r *Registration) (ruling, occupants) {
 	idle := TakeoverIdle
 	if s != nil && s.watermark > 0 && !r.finishes(&s.nonce) {
 		idle = t.unusedFor(r, s.lastUse, s.usedAt)
-	} else if m.protected && !r.finishes(&m.kept[0].nonce) {
+	} else if t.isProtected(m) && !r.finishes(&m.kept[0].nonce) {
 		idle = t.unusedFor(r, m.lastUse, m.usedAt)
 	}
 	if idle < TakeoverIdle {
 		return ruling{Decision: Busy, RetryAfter: TakeoverIdle - idle}, o
 	}
 
-	promised := m.protected || s != nil && s.yielded
+	promised := t.isProtected(m) || s != nil && s.yielded
 	if r.Tenure != Lease && t.upgraded && t.mayProtect(promised) {
-		return t.decideYield(r, o)
+		return t.decideYield(committed, r, o)
 	}
 	return t.decideLease(r, o)
 }

@@ -8,9 +8,10 @@ func (h *hooks) SiftReceipts(s *flat.Sieve, steps int, gone func(credential *Key
 	t := (*Table)(h)
 	return flat.Sift(s, &t.history, steps, func(r flat.Ref) bool {
 		m := t.history.At(r)
-		return !m.protected && gone(t.history.KeyAt(r), uint64(m.latest))
+		return m.protection != queued && gone(t.history.KeyAt(r), uint64(m.latest))
 	}, func(r flat.Ref) {
 		m := t.history.Edit(r)
+		t.countTimed(m, -1) // it can outlast its lease by a period
 		if t.dropReplies(m); m.voucher.end != 0 {
 			t.vouchers--
 		}

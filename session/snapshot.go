@@ -50,12 +50,17 @@ import (
 //
 //	the whole: | s | s times: key 16, stranded sessions, and a 0 unless there are 8 (see stranded.go) |
 //	stranded:  | id | nonce 16 | watermark | refused | digest 8 |
+//
+// In version 6 a credential's field protected is 2 for a timed protection (see inplace.go). It adds to the end of:
+//
+//	the counts: | first period |
 const (
 	firstVersion    = 1
 	upgradedVersion = 2
 	revisedVersion  = 3
 	voucherVersion  = 4
 	strandedVersion = 5
+	leanVersion     = 6
 )
 
 // Snapshot is an unchanging image of a Table. Any one goroutine may use it.
@@ -69,6 +74,8 @@ type Snapshot struct {
 	spilled flat.LRUView[spilledVoucher]
 
 	stranded flat.LRUView[strandedSessions]
+
+	once bool // it will be written only once
 }
 
 // Snapshot returns an image of the table without copying its records: the
@@ -111,13 +118,20 @@ func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
 	}
 	e.Uint(uint64(s.history.Len()))
 	commits := commitCoder{relative: s.compact}
-	for key, m := range s.history.All() {
+	credentials := s.history.All()
+	if s.once {
+		credentials = s.history.Drain()
+	}
+	for key, m := range credentials {
 		e.Raw(key[:])
 		m.encode(e, &commits)
+		if m.protection == timed && !s.isTimed(m) {
+			m.protection = unprotected // m is a copy
+		}
 		if s.upgraded {
 			m.encodeProtection(e, &commits)
 		}
-		if s.revised && m.protected {
+		if s.revised && m.protection != unprotected {
 			e.Uint(uint64(m.usedAt))
 		}
 		if s.vouchers > 0 {
@@ -166,7 +180,7 @@ func Load(r *bufio.Reader) (*Table, error) {
 		if t.upgraded {
 			t.decodeProtection(d, r, m, &commits)
 		}
-		if t.revised && m.protected {
+		if t.revised && m.protection != unprotected {
 			m.usedAt = duration(d)
 		}
 		if t.vouchers > 0 {
@@ -200,7 +214,7 @@ func (t *Table) checkHistory(d *flat.Decoder) {
 	}
 	for _, r := range []flat.Ref{t.slots.Oldest(), t.slots.OldestAside()} {
 		for ; r != 0; r = t.slots.Newer(r) {
-			if t.recall(t.slots.KeyAt(r)).protected {
+			if t.isProtected(t.recall(t.slots.KeyAt(r))) {
 				d.Fail("credential %x has a session and a protected receipt", t.slots.Key(r))
 			}
 		}
@@ -249,6 +263,8 @@ func refusals(d *flat.Decoder) uint16 { return uint16(d.AtMost("a set of refusal
 
 func (h *header) encode(e *flat.Encoder) {
 	switch {
+	case h.lean:
+		e.Uint(leanVersion)
 	case h.strands:
 		e.Uint(strandedVersion)
 	case h.compact:
@@ -282,15 +298,19 @@ func (h *header) encode(e *flat.Encoder) {
 	if h.compact {
 		e.Uint(uint64(h.vouchers))
 	}
+	if h.lean {
+		e.Uint(uint64(h.firstPeriod))
+	}
 }
 
 func (h *header) decode(d *flat.Decoder) {
 	version := d.Uint()
-	h.strands = version == strandedVersion
+	h.lean = version == leanVersion
+	h.strands = version == strandedVersion || h.lean
 	h.revised = version == revisedVersion || version == voucherVersion || h.strands
 	h.upgraded = version == upgradedVersion || h.revised
 	if !h.upgraded && version != firstVersion {
-		d.Fail("format version %d is not supported; this build reads versions %d to %d", version, firstVersion, strandedVersion)
+		d.Fail("format version %d is not supported; this build reads versions %d to %d", version, firstVersion, leanVersion)
 	}
 	h.limits.Slots = int(d.AtMost("the slot limit", MaxSlots))
 	h.limits.Lease = duration(d)
@@ -316,6 +336,12 @@ func (h *header) decode(d *flat.Decoder) {
 	}
 	if h.compact = version == voucherVersion || h.strands; h.compact {
 		h.vouchers = int(d.AtMost("the number of vouchers", math.MaxInt32))
+	}
+	if h.lean {
+		h.firstPeriod = period(d.AtMost("the first period", uint64(periodOf(h.clock))))
+		if h.firstPeriod < periodOf(h.clock-MaxLease) {
+			d.Fail("protections have outlasted the longest lease")
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package session
 
 import (
 	"encoding/binary"
+	"time"
 
 	"corvale.example/harrowgate/internal/base/flat"
 )
@@ -30,8 +31,8 @@ func (t *Table) decodeTenure(d *flat.Decoder, r flat.Ref, s *slot) {
 }
 
 func (m *memory) encodeProtection(e *flat.Encoder, commits *commitCoder) {
-	e.Bool(m.protected)
-	if m.protected {
+	e.Uint(uint64(m.protection))
+	if m.protection != unprotected {
 		e.Uint(uint64(m.lastUse))
 	}
 	e.Uint(uint64(m.replies))
@@ -42,11 +43,22 @@ func (m *memory) encodeProtection(e *flat.Encoder, commits *commitCoder) {
 }
 
 func (t *Table) decodeProtection(d *flat.Decoder, r flat.Ref, m *memory, commits *commitCoder) {
-	m.protected = d.Bool()
-	if m.protected {
+	most := queued
+	if t.lean {
+		most = timed
+	}
+	switch m.protection = protection(d.AtMost("a kind of protection", uint64(most))); m.protection {
+	case queued:
 		m.lastUse = duration(d)
 		t.history.SetAside(r)
 		t.protected++
+	case timed:
+		m.lastUse = time.Duration(d.AtMost("the time of a protection", uint64(t.clock)))
+		if !t.isTimed(m) {
+			d.Fail("a protection has ended")
+		}
+		t.countTimed(m, +1)
+	case unprotected:
 	}
 	m.replies = uint8(d.AtMost("a receipt's replies", uint64(min(MaxWindow, m.kept[0].watermark))))
 	if m.replies > 0 {

@@ -28,14 +28,16 @@ type Table struct {
 	slots   flat.LRU[slot]   // live sessions, by last activity; the yielded ones are set aside
 	rings   flat.Pool[ring]  // earlier replies of the sessions that have any
 	names   flat.Pool[name]  // of the credentials that hold leases
-	history flat.LRU[memory] // credentials, by when a session last ended; those with a protected receipt are set aside
+	history flat.LRU[memory] // credentials, by when a session last ended; those with a queued protection are set aside
 	earlier flat.LRU[piece]  // the receipts' replies before the last
 	spilled spill            // the vouchers that are not in history
 
 	stranded flat.LRU[strandedSessions] // by credential
 	lapse    lapseCount
 
-	yielded, protected int // how many are set aside in slots, and in history
+	yielded   int // how many are set aside in slots
+	protected int // how many are set aside in history, and the sum of timed
+	timed     timedCounts
 
 	mayHaveBars bool // if not, spilled need not be searched for one
 
@@ -66,6 +68,9 @@ type header struct {
 
 	compact bool // its snapshots are of version 4
 	strands bool // it keeps stranded sessions, and its snapshots are of version 5
+
+	lean        bool   // it follows inplace.go and oneoff.go, and its snapshots are of version 6
+	firstPeriod period // the timed protections of earlier ones have ended
 }
 
 // slot is a live session.

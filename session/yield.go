@@ -1,6 +1,10 @@
 package session
 
-import "time"
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/base/flat"
+)
 
 // Tenure is what a registration asks of its slot. The table decides once, when
 // the session opens, and may give a lease to any.
@@ -23,7 +27,10 @@ type passing struct {
 }
 
 // decideYield admits a registration that is willing to yield, and whose receipt can be protected.
-func (t *Table) decideYield(r *Registration, o occupants) (ruling, occupants) {
+func (t *Table) decideYield(committed Commit, r *Registration, o occupants) (ruling, occupants) {
+	if t.isOneOff(committed, r, o) {
+		return ruling{Decision: Passing}, o
+	}
 	if r.Tenure == LeaseOrYield && 2*t.leased() < t.limits.Slots {
 		if a, o := t.decideLease(r, o); a.Decision != Full {
 			return a, o
@@ -52,12 +59,12 @@ func decidePassing(r *Registration) ruling {
 	return ruling{Decision: Passing}
 }
 
-// pass opens a session that ends after the registration's requests.
-func (t *Table) pass(r *Registration) ID {
-	t.passing = passing{
-		slot:       slot{nonce: r.Nonce, id: ID(t.commit), window: uint8(r.Window), yielded: true, lastUse: t.clock, usedAt: t.usedNow()},
-		credential: r.Credential, requests: r.Requests,
-	}
+// pass opens a session that ends after the registration's requests. Its credential is at memory in history, or that is 0.
+func (t *Table) pass(r *Registration, memory flat.Ref) ID {
+	p := &t.passing
+	p.slot = slot{} // a literal would be made elsewhere, and copied
+	p.nonce, p.id, p.window, p.yielded, p.lastUse, p.usedAt = r.Nonce, ID(t.commit), uint8(r.Window), true, t.clock, t.usedNow()
+	p.credential, p.requests, p.memory, t.upcoming.likely = r.Credential, r.Requests, memory, memory
 	t.counts.Registered++
 	t.counts.Passed++
 	t.endIfPassed()

@@ -33,16 +33,14 @@ func (l *Latch) Leave() { l.mu.Unlock() }
 
 // Scout sets each of refs to the element that the same one of hashes probably gives, or 0, and asks for the memory of those
 // elements. It is for the goroutine that has entered l.Latch. The owner must check the results, as FindLikely does.
-func (l *LRU[T]) Scout(refs []Ref, hashes []uint64, willMove bool) {
+func (l *LRU[T]) Scout(refs []Ref, hashes []uint64) {
 	l.index.Fetch(hashes)
 	for i, hash := range hashes {
 		refs[i] = l.index.Guess(hash)
 	}
 	for _, r := range refs[:len(hashes)] {
 		if r != 0 {
-			if Fetch(l.elements.At(r)); willMove {
-				Fetch(l.links.At(r))
-			}
+			Fetch(l.elements.At(r))
 		}
 	}
 }

@@ -19,22 +19,36 @@ type LRUView[T any] struct {
 // Len returns the number of elements.
 func (v *LRUView[T]) Len() int { return v.count }
 
-// All yields the elements, least recently used first, and those set aside last. Each is valid until the next.
-func (v *LRUView[T]) All() iter.Seq2[*Key, *T] {
+// All yields the elements, least recently used first, and those set aside last. Each is a copy, and valid until the next.
+func (v *LRUView[T]) All() iter.Seq2[*Key, *T] { return v.walk(false) }
+
+// Drain is All for a view that is read only once. The LRU then keeps no copies of the elements that it has passed, as far as
+// it passes them in the order of memory.
+func (v *LRUView[T]) Drain() iter.Seq2[*Key, *T] { return v.walk(true) }
+
+// wasRead marks an element in LRUView.newer that is unused, or that Drain has read.
+const wasRead = ^Ref(0)
+
+func (v *LRUView[T]) walk(once bool) iter.Seq2[*Key, *T] {
 	return func(yield func(*Key, *T) bool) {
 		v.copyOrder()
-		var buffer [64]Ref
-		var e element[T]
+		var refs [runLen]Ref
+		buffer, unread := make([]element[T], min(runLen, v.count)), Ref(1)
 		for _, r := range v.oldest {
 			for r != 0 {
-				// Each step waits for the last, and meanwhile its element is loaded.
-				next := buffer[:0]
-				for ; r != 0 && len(next) < len(buffer); r = v.newer[r] {
-					Fetch(v.elements.frozen.pages.at(r))
-					next = append(next, r)
+				var next []Ref
+				next, r = v.read(r, refs[:0], buffer)
+				if once {
+					for _, r := range next {
+						v.newer[r] = wasRead
+					}
+					for int(unread) < len(v.newer) && v.newer[unread] == wasRead {
+						unread++
+					}
+					v.elements.frozen.passed.Store(uint32(unread))
 				}
-				for _, r := range next {
-					if v.elements.Read(r, &e); !yield(&e.key, &e.value) {
+				for i := range next {
+					if !yield(&buffer[i].key, &buffer[i].value) {
 						return
 					}
 				}
@@ -43,12 +57,38 @@ func (v *LRUView[T]) All() iter.Seq2[*Key, *T] {
 	}
 }
 
+// read copies some elements in their order, from r on. It appends their Refs to refs, and returns the one after them.
+func (v *LRUView[T]) read(r Ref, refs []Ref, into []element[T]) (_ []Ref, next Ref) {
+	f, last := v.elements.frozen, r
+	for v.newer[last] == last+1 && (last+1)%runLen != 0 {
+		last++
+	}
+	if last-r >= groupLen { // they are neighbours in memory
+		f.readRun(r, into[:last-r+1])
+		for ; r <= last; r++ {
+			refs = append(refs, r)
+		}
+		return refs, v.newer[last]
+	}
+	// Each step waits for the last, and meanwhile its element is loaded.
+	for ; r != 0 && len(refs) < runLen/2; r = v.newer[r] {
+		Fetch(f.pages.at(r))
+		refs = append(refs, r)
+	}
+	for i, r := range refs {
+		v.elements.Read(r, &into[i])
+	}
+	return refs, r
+}
+
 // copyOrder frees the LRU from saving links, of which each use of an element changes four.
 func (v *LRUView[T]) copyOrder() {
 	if v.newer == nil {
 		v.newer = make([]Ref, v.links.Last()+1)
 		for r, n := range v.links.Drain() {
-			v.newer[r] = n.newer
+			if v.newer[r] = n.newer; n.older == r {
+				v.newer[r] = wasRead
+			}
 		}
 		v.links.Release()
 	}

@@ -86,7 +86,12 @@ func (of *Lookups) AddLikely(k *Key, likely Ref) {
 
 // Prefetch asks for what finding, changing and moving these keys will touch, and forgets them.
 // It returns the elements that they probably are, in a list that is valid until of is next used.
-func (l *LRU[T]) Prefetch(of *Lookups) []Ref {
+func (l *LRU[T]) Prefetch(of *Lookups) []Ref { return l.prefetch(of, true) }
+
+// PrefetchInPlace is Prefetch for keys whose elements will seldom move.
+func (l *LRU[T]) PrefetchInPlace(of *Lookups) []Ref { return l.prefetch(of, false) }
+
+func (l *LRU[T]) prefetch(of *Lookups, willMove bool) []Ref {
 	l.index.Fetch(of.hashes)
 	refs, links := l.existing(of.refs), l.links.pages
 	for _, hash := range of.hashes {
@@ -94,14 +99,18 @@ func (l *LRU[T]) Prefetch(of *Lookups) []Ref {
 			refs = append(refs, r)
 		}
 	}
-	for _, r := range refs {
+	moving := refs[:0]
+	if willMove {
+		moving = refs
+	}
+	for _, r := range moving {
 		fetchLine(unsafe.Pointer(links.at(r)))
 	}
 	for _, r := range refs {
 		Fetch(l.elements.At(r))
 	}
 	l.elements.FetchSaved(refs)
-	for _, r := range refs {
+	for _, r := range moving {
 		n := links.at(r)
 		fetchLine(unsafe.Pointer(links.at(n.older)))
 		fetchLine(unsafe.Pointer(links.at(n.newer)))
@@ -119,22 +128,6 @@ func (l *LRU[T]) existing(refs []Ref) []Ref {
 		}
 	}
 	return kept
-}
-
-// PrefetchInPlace is Prefetch for keys whose elements will seldom move.
-func (l *LRU[T]) PrefetchInPlace(of *Lookups) {
-	of.refs = l.existing(of.refs)
-	l.index.Fetch(of.hashes)
-	for _, hash := range of.hashes {
-		if r := l.index.Guess(hash); r != 0 {
-			of.refs = append(of.refs, r)
-		}
-	}
-	for _, r := range of.refs {
-		Fetch(l.elements.At(r))
-	}
-	l.elements.FetchSaved(of.refs)
-	of.hashes, of.refs = of.hashes[:0], of.refs[:0]
 }
 
 // PrefetchRemovals asks for what removing n elements in their order will touch,

@@ -146,11 +146,10 @@ func (v *View[T]) Read(r Ref, into *T) {
 // pool keeps no copies of those that it has passed, so they must not be read again.
 func (v *View[T]) Drain() iter.Seq2[Ref, *T] {
 	return func(yield func(Ref, *T) bool) {
-		const together = pageLen / 8
 		f := v.frozen
-		buffer := make([]T, min(together, f.last))
+		buffer := make([]T, min(runLen, f.last))
 		for first := Ref(1); first <= f.last; {
-			batch := buffer[:min(together-first%together, f.last-first+1)]
+			batch := buffer[:min(runLen-first%runLen, f.last-first+1)]
 			f.readRun(first, batch)
 			f.passed.Store(uint32(first) + uint32(len(batch)))
 			for i := range batch {
@@ -162,6 +161,9 @@ func (v *View[T]) Drain() iter.Seq2[Ref, *T] {
 		}
 	}
 }
+
+// runLen is how many consecutive elements a view copies at a time.
+const runLen = pageLen / 8
 
 // readRun copies consecutive elements of one page.
 func (f *frozen[T]) readRun(first Ref, into []T) {

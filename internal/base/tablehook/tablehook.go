@@ -2,7 +2,11 @@
 // its other users: prefetching, and the rules of the first stored logs.
 package tablehook
 
-import "corvale.example/harrowgate/internal/base/flat"
+import (
+	"io"
+
+	"corvale.example/harrowgate/internal/base/flat"
+)
 
 // An Intent says what an upcoming operation is.
 type Intent uint8
@@ -13,6 +17,12 @@ const (
 	WillRequest         // or keep alive
 	WillClose
 )
+
+// A Snapshot is a *session.Snapshot.
+type Snapshot interface {
+	io.WriterTo
+	Release()
+}
 
 // Hooks are the hidden methods of one table.
 type Hooks interface {
@@ -41,6 +51,11 @@ type Hooks interface {
 	CompactSnapshots()
 	// KeepStranded gives such a table the rule of cluster format 6: it keeps the receipts of sessions that their writers have not finished with.
 	KeepStranded()
+	// BeLean gives such a table the rules of cluster format 7: a one-off write gets no slot, and credentials
+	// are kept in order of use only while the table is crowded.
+	BeLean()
+	// SnapshotOnce returns a snapshot that may be written only once, and so costs the table fewer copies.
+	SnapshotOnce() Snapshot
 	// SiftReceipts is flat.Sift for what the table remembers of credentials that have gone to another table.
 	// gone is also given the number of the credential's latest session. SiftVouchers does so for the vouchers that are stored apart.
 	SiftReceipts(s *flat.Sieve, steps int, gone func(credential *[16]byte, latest uint64) bool) (done bool)

@@ -14,6 +14,7 @@ var (
 	gateways  = flag.Int("gateways", 10_000_000, "the size of the fleet")
 	listening = flag.Float64("listening", 1, "the share of the gateways that follow commands, and have a position on them")
 	commanded = flag.Float64("commanded", 0.1, "the share that have been sent a command, and so have a second topic")
+	window    = flag.Int("window", 1, "that of each registration: 1 says that nothing follows its write, and clients of 0.6.0 send 16")
 	seed      = flag.Uint64("seed", 1, "decides the order of the gateways")
 )
 
@@ -114,7 +115,7 @@ func (m *meters) appendCommand(dst []byte, meter int, heard wire.Commit) []byte 
 func (m *meters) appendWrite(dst []byte, meter int, heard wire.Commit) []byte {
 	id, visit, s := m.ids[meter], m.visits[meter]+1, &m.submit
 	m.visits[meter], m.writes = visit, m.writes+1
-	s.Nonce, s.Finished, s.Since, s.Window, s.Tenure, s.First = nonce(id, visit), nonce(id, visit-1), heard, wire.MaxWindow, wire.Yield, 1
+	s.Nonce, s.Finished, s.Since, s.Window, s.Tenure, s.First = nonce(id, visit), nonce(id, visit-1), heard, uint8(*window), wire.Yield, 1
 	s.Writes[0] = wire.Write{Checksum: m.random.Uint64(), Topic: m.topic, Payload: m.noise[m.random.IntN(61):], Tag: uint64(visit)}
 	m.from(meter, heard).Pack(s, m.command.Body[:0])
 	return m.command.Append(dst)

@@ -189,6 +189,11 @@ const (
 
 	StopFromFormat5 Rule = 7 // a log that comes straight from format 5 has stopped for that, and overlooks the clock's jump
 
+	// The client table.
+
+	OneOffWritesPass Rule = 7 // a registration with one write that nothing follows gets no slot
+	TablesInPlace    Rule = 7 // receipts and tags are kept in order of use only while their tables are nearly full
+
 	// Fleet commands.
 
 	FleetNamedSender Rule = 7 // a status or a cancellation may name the command's sender

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/base/tablehook"
 	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
@@ -86,7 +87,7 @@ var pendingSection = section{
 var clientsSection = section{
 	Name: "client table", Share: 6,
 	Capture: func(b *Broker) checkpoint.Image {
-		table := b.table.Snapshot()
+		table := tablehook.Of(b.table).SnapshotOnce()
 		return checkpoint.Image{Release: table.Release, Write: func(e *flat.Encoder) { e.Embed(table) }}
 	},
 	Load: func(b *Broker, d *flat.Decoder) {

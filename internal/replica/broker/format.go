@@ -53,6 +53,8 @@ func (b *Broker) convertState() {
 		b.anchors.since = b.entry.Commit
 	case wire.Format6:
 		clients.KeepStranded()
+	case wire.Format7:
+		clients.BeLean()
 	default:
 	}
 }

@@ -85,11 +85,17 @@ func (t *Table) NoteWrite(s Sessions, tag uint64, at wire.Commit) {
 		t.entry.Digest ^= head<<32 ^ rest ^ uint64(w.stored) // the record's own fold mixes it
 	}
 	if tag != 0 || w.tag == 0 {
-		if early || w.commit>>tagEraBits != at>>tagEraBits {
+		if early || w.commit>>tagEraBits != at>>tagEraBits && t.keepsOrder() {
 			t.last.Use(ref)
 		}
 		w.tag, w.commit = tag, at
 	}
+}
+
+// keepsOrder reports whether a writer moves to the back. From format 7 on that waits until the table is seven eighths full,
+// so that until then a checkpoint reads it in the order of memory.
+func (t *Table) keepsOrder() bool {
+	return !t.entry.Format.Has(rule.TablesInPlace) || 8*(t.last.Len()+1) > 7*t.limits.Of(capacity.Tags)
 }
 
 // addWriter adds a credential. At the limit, one with a tag displaces the oldest, and another is left out.
@@ -155,7 +161,7 @@ var Section = checkpoint.Section[*Table]{
 		return checkpoint.Image{Release: view.Release, Write: func(e *flat.Encoder) {
 			e.Bool(forgotten)
 			e.Uints(uint64(began), uint64(view.Len()))
-			for key, v := range view.All() {
+			for key, v := range view.Drain() {
 				e.Raw(key[:])
 				e.Uint(v.tag)
 				commits.Write(e, v.commit)
@@ -249,4 +255,4 @@ func (t *Table) Prefetch(keys *flat.Lookups) {
 func (t *Table) SetLatch(latch *flat.Latch) { t.last.Latch = latch }
 
 // Scout finds apply.Step.TagHint for the credentials with some hashes. Another goroutine may call it inside the latch.
-func (t *Table) Scout(hints []flat.Ref, hashes []uint64) { t.last.Scout(hints, hashes, false) }
+func (t *Table) Scout(hints []flat.Ref, hashes []uint64) { t.last.Scout(hints, hashes) }
