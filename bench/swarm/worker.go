@@ -253,7 +253,7 @@ func (w *worker) newWrite(gateway int, due time.Duration) *flight {
 	w.visits[gateway]++
 	m := wire.Submit{
 		Nonce: w.nonce(gateway, finished+1), Finished: w.nonce(gateway, finished), Since: w.since,
-		Window: wire.MaxWindow, Tenure: wire.Yield, First: 1, Writes: []wire.Write{write},
+		Window: uint8(w.window), Tenure: wire.Yield, First: 1, Writes: []wire.Write{write},
 	}
 	return &flight{gateway: gateway, sender: w.wake(gateway), frame: m.Append(make([]byte, 0, 128+len(write.Payload))), checksum: wire.Checksum(write.Topic, write.Payload), due: due}
 }

@@ -14,3 +14,9 @@ func fetch(a, b, c unsafe.Pointer)
 //
 //go:noescape
 func fetchLine(p unsafe.Pointer)
+
+// claim is fetch for lines that will be changed, so it takes them from any other core that has read them.
+// Otherwise the first store to each would wait for that, and hold up every store behind it.
+//
+//go:noescape
+func claim(a, b, c unsafe.Pointer)

@@ -7,3 +7,5 @@ import "unsafe"
 func fetch(_, _, _ unsafe.Pointer) {}
 
 func fetchLine(unsafe.Pointer) {}
+
+func claim(_, _, _ unsafe.Pointer) {}

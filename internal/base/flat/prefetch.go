@@ -23,6 +23,16 @@ func Fetch[T any](v *T) {
 	}
 }
 
+// FetchToEdit is Fetch for a value that will be changed.
+func FetchToEdit[T any](v *T) {
+	p, size := unsafe.Pointer(v), unsafe.Sizeof(*v)
+	if size > 128 {
+		claim(p, p, p)
+		p, size = unsafe.Add(p, 64), size-64
+	}
+	claim(p, unsafe.Add(p, size/2), unsafe.Add(p, size-1))
+}
+
 // FetchSaved asks for what changing these elements will read while a view is open. It ignores a Ref of 0.
 func (p *Pool[T]) FetchSaved(refs []Ref) {
 	for _, f := range p.views {
@@ -107,7 +117,7 @@ func (l *LRU[T]) prefetch(of *Lookups, willMove bool) []Ref {
 		fetchLine(unsafe.Pointer(links.at(r)))
 	}
 	for _, r := range refs {
-		Fetch(l.elements.At(r))
+		FetchToEdit(l.elements.At(r))
 	}
 	l.elements.FetchSaved(refs)
 	for _, r := range moving {

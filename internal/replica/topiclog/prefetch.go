@@ -107,8 +107,14 @@ func (p Prefetcher) IsNamed(guess flat.Ref, name []byte) bool {
 	return guess != 0 && bytes.Equal(p.topics.name(guess), name)
 }
 
-// Topics asks for some topics. A number may be 0.
-func (p Prefetcher) Topics(refs []flat.Ref) { p.topics.fetch(refs) }
+// Topics asks for some topics, which will be changed. A number may be 0.
+func (p Prefetcher) Topics(refs []flat.Ref) {
+	for _, ref := range refs {
+		if ref != 0 {
+			flat.FetchToEdit(p.topics.pool.At(ref))
+		}
+	}
+}
 
 // SavedTopics asks for what changing some topics will touch while a checkpoint is being written.
 func (p Prefetcher) SavedTopics(refs []flat.Ref) { p.topics.pool.FetchSaved(refs) }
