@@ -13,7 +13,8 @@ type Config struct {
 	// embeds a [TLSTransport]. With any other, it lets the client refuse another credential's
 	// outbox, and use the ticket in its own.
 	Credential *Credential
-	// Window is the most writes in flight, 1 to 16. The default is 16.
+	// Window is the most writes in flight, 1 to 16. The default is 16. A device that
+	// writes one reading at a time should set 1, which spares a busy cluster a slot.
 	Window int
 	// MaxQueued is the most unfinished writes the client holds; publishing
 	// waits while it is reached. The default is 4,096, or 65,536 with an Outbox.

@@ -3,7 +3,7 @@ package session
 import "time"
 
 // A slot lets a client send further requests while earlier ones are in flight. A session that will have only one request
-// gains nothing from it, and would push out another. So it passes, as if every slot were leased.
+// gains little from it, so it takes only a free one. In a full table it passes, as if every slot were leased.
 
 const (
 	// After a pause of rarePause, another request is unlikely to follow within a round trip.
@@ -12,13 +12,13 @@ const (
 	uselessStay = 150 * time.Millisecond
 )
 
-// isOneOff reports whether a registration that yields is to get no slot, because nothing follows its one request.
-// A client says so with a window of 1. For any other the table guesses, and only if a slot would be another's.
-func (t *Table) isOneOff(committed Commit, r *Registration, o occupants) bool {
+// isOneOff reports whether nothing follows the one request of a registration that yields.
+// A client says so with a window of 1. For any other the table guesses.
+func (t *Table) isOneOff(committed Commit, r *Registration, m *memory) bool {
 	if !t.lean || r.Tenure != Yield || r.First != 1 || r.Requests != 1 {
 		return false
 	}
-	return r.Window == 1 || o.own == 0 && t.slots.Len() >= t.limits.Slots && t.writesSingly(committed, t.memoryAt(o.memory))
+	return r.Window == 1 || t.writesSingly(committed, m)
 }
 
 // writesSingly is that guess. A wrong one makes the next request wait for a round trip, and changes no outcome.

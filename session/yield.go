@@ -28,9 +28,6 @@ type passing struct {
 
 // decideYield admits a registration that is willing to yield, and whose receipt can be protected.
 func (t *Table) decideYield(committed Commit, r *Registration, o occupants) (ruling, occupants) {
-	if t.isOneOff(committed, r, o) {
-		return ruling{Decision: Passing}, o
-	}
 	if r.Tenure == LeaseOrYield && 2*t.leased() < t.limits.Slots {
 		if a, o := t.decideLease(r, o); a.Decision != Full {
 			return a, o
@@ -41,6 +38,8 @@ func (t *Table) decideYield(committed Commit, r *Registration, o occupants) (rul
 	case o.own != 0:
 		a.Decision = TookOver
 	case t.slots.Len() < t.limits.Slots:
+	case t.isOneOff(committed, r, t.memoryAt(o.memory)):
+		return ruling{Decision: Passing}, o
 	case t.slots.Len() == t.limits.Slots && t.victim() != 0:
 		o.victim = t.victim()
 	default:

@@ -36,7 +36,7 @@ import (
 type options struct {
 	binary, edgeCores, profile, backup string
 	replicas, gateways, rate, workers  int
-	listeners, edges                   int
+	listeners, edges, window           int
 	warmup, length                     time.Duration
 	meters, idle                       bool
 }
@@ -53,6 +53,7 @@ func main() {
 	flag.IntVar(&o.rate, "rate", 100_000, "writes that fall due in a second")
 	flag.IntVar(&o.workers, "workers", 8, "goroutines that play the gateways; each manages about 80,000 writes a second")
 	flag.IntVar(&o.listeners, "listeners", 0, "in place of writes, send fleet commands to so many gateways that are woken by TCP")
+	flag.IntVar(&o.window, "window", 1, "that of each registration: 1 says that nothing follows its write, and the Go client sends 16 by default")
 	flag.BoolVar(&o.meters, "meters", false, "write as meters do: each to its own topic, with a tag and a voucher, after all have written once")
 	flag.BoolVar(&o.idle, "idle", false, "write nothing, and measure the idle cluster")
 	flag.DurationVar(&o.warmup, "warmup", 3*time.Second, "load that is checked but not measured")

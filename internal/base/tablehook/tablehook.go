@@ -51,7 +51,7 @@ type Hooks interface {
 	CompactSnapshots()
 	// KeepStranded gives such a table the rule of cluster format 6: it keeps the receipts of sessions that their writers have not finished with.
 	KeepStranded()
-	// BeLean gives such a table the rules of cluster format 7: a one-off write gets no slot, and credentials
+	// BeLean gives such a table the rules of cluster format 7: a one-off write evicts nobody, and credentials
 	// are kept in order of use only while the table is crowded.
 	BeLean()
 	// SnapshotOnce returns a snapshot that may be written only once, and so costs the table fewer copies.

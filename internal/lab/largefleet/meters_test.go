@@ -14,7 +14,7 @@ var (
 	gateways  = flag.Int("gateways", 10_000_000, "the size of the fleet")
 	listening = flag.Float64("listening", 1, "the share of the gateways that follow commands, and have a position on them")
 	commanded = flag.Float64("commanded", 0.1, "the share that have been sent a command, and so have a second topic")
-	window    = flag.Int("window", 1, "that of each registration: 1 says that nothing follows its write, and clients of 0.6.0 send 16")
+	window    = flag.Int("window", 1, "that of each registration: 1 says that nothing follows its write, and the Go client sends 16 by default")
 	seed      = flag.Uint64("seed", 1, "decides the order of the gateways")
 )
 

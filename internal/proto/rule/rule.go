@@ -191,7 +191,7 @@ const (
 
 	// The client table.
 
-	OneOffWritesPass Rule = 7 // a registration with one write that nothing follows gets no slot
+	OneOffWritesPass Rule = 7 // a registration with one write that nothing follows takes no other session's slot
 	TablesInPlace    Rule = 7 // receipts and tags are kept in order of use only while their tables are nearly full
 
 	// Fleet commands.
