@@ -16,11 +16,14 @@ type model struct {
 	known   []*modelCredential // by when a session last ended, or protection began or ended
 	horizon session.ID
 
-	upgraded       bool
-	revised        bool
-	now, revisedAt time.Duration // in log time
-	passing        *modelSession // has no slot
-	toPass         int           // requests until it ends
+	upgraded          bool
+	revised           bool
+	lean              bool
+	expired           time.Duration // the most that the clock, less the lease, has been since lean
+	guessed, requeued int           // registrations that were taken for one-off writes, and timed protections that held up forgetting
+	now, revisedAt    time.Duration // in log time
+	passing           *modelSession // has no slot
+	toPass            int           // requests until it ends
 
 	all []*modelSession // the truth, against which receipts are checked
 }
@@ -43,6 +46,7 @@ type modelCredential struct {
 	latest, horizon session.ID
 	receipts        []*modelSession // oldest first
 	protected       bool
+	timed           bool          // its protection began while the table had room, and ends by the clock
 	asked           time.Duration // while protected
 	askedAt         time.Duration // the same in log time
 	replies         int           // of the newest receipt
@@ -81,9 +85,15 @@ func (m *model) end(s *modelSession, waiting, protect bool) {
 	delete(m.live, s.key)
 	c := m.credential(s.key)
 	c.latest = s.id
+	added := !slices.Contains(m.known, c)
+	if added {
+		m.known = append(m.known, c)
+	}
 	if len(s.ran) > 0 {
 		c.receipts = append(c.receipts, s)
 		c.protected, c.asked, c.askedAt = protect && s.yielded, s.lastUse, s.usedAt
+		c.timed = c.protected && m.hasRoom()
+		m.endTimed(c)
 		if c.replies = 0; m.upgraded && waiting {
 			c.replies = min(len(s.ran), s.window)
 		}
@@ -91,25 +101,43 @@ func (m *model) end(s *modelSession, waiting, protect bool) {
 	if len(c.receipts) > 2 {
 		c.horizon, c.receipts = max(c.horizon, c.receipts[0].id), c.receipts[1:]
 	}
-	added := !slices.Contains(m.known, c)
-	m.known = append(without(m.known, c), c)
+	if !m.hasRoom() {
+		m.toBack(c)
+	}
 	if added {
 		m.forget(1)
 	}
 }
 
+func (m *model) hasRoom() bool { return m.lean && len(m.known) < m.limits.Receipts*7/8 }
+
+func (m *model) toBack(c *modelCredential) { m.known = append(without(m.known, c), c) }
+
+// endTimed ends a timed protection once a whole period of 2^28 ns has begun since it was a lease old, under any lease so far.
+func (m *model) endTimed(c *modelCredential) {
+	if c.timed && c.asked < m.expired-m.expired%(1<<28) {
+		c.protected, c.timed = false, false
+	}
+}
+
 func (m *model) forget(limit int) {
 	for _, c := range slices.Clone(m.known) {
-		if limit > 0 && len(m.known) > m.limits.Receipts && !c.protected {
+		switch {
+		case limit == 0 || len(m.known) <= m.limits.Receipts || !slices.ContainsFunc(m.known, func(c *modelCredential) bool { return !c.protected }):
+		case !c.protected:
 			m.horizon, m.known, limit = max(m.horizon, c.latest), without(m.known, c), limit-1
+		case c.timed:
+			c.timed, m.requeued = false, m.requeued+1
+			m.toBack(c)
 		}
 	}
 }
 
 func (m *model) release(c *modelCredential, finished bool) {
-	if c.protected {
-		c.protected, m.known = false, append(without(m.known, c), c)
+	if c.protected && (!c.timed || !m.hasRoom()) {
+		m.toBack(c)
 	}
+	c.protected, c.timed = false, false
 	if finished {
 		c.replies = 0
 	}
@@ -125,7 +153,9 @@ func (c *modelCredential) newest() *modelSession {
 
 func (m *model) askAfter(key session.Key, id session.ID) {
 	if c := m.credential(key); c.protected && c.newest().id == id {
-		c.asked, c.askedAt, m.known = m.clock, m.now, append(without(m.known, c), c)
+		if c.asked, c.askedAt, c.timed = m.clock, m.now, c.timed && m.hasRoom(); !c.timed {
+			m.toBack(c)
+		}
 	}
 }
 
@@ -155,7 +185,16 @@ func (m *model) victim() *modelSession {
 
 func (m *model) advance(by time.Duration) {
 	m.clock += by
+	if m.lean {
+		m.expired = max(m.expired, m.clock-m.limits.Lease)
+	}
+	for _, c := range m.known {
+		m.endTimed(c)
+	}
 	for _, c := range slices.Clone(m.known) {
+		if c.timed {
+			continue
+		}
 		if c.protected && m.clock-c.asked < m.limits.Lease {
 			break
 		}
@@ -198,7 +237,7 @@ func (m *model) register(at session.Commit, r session.Registration) session.Admi
 		return session.Admission{Decision: session.Busy, RetryAfter: wait(c.asked, c.askedAt)}
 	}
 
-	a, victim := m.place(r)
+	a, victim := m.place(at, r)
 	if a.Decision == session.Full || a.Decision == session.NeedsFirst {
 		return a
 	}
@@ -232,7 +271,7 @@ func (m *model) passed() {
 }
 
 // place is the last rule of registration: it finds a slot, and whose it was.
-func (m *model) place(r session.Registration) (_ session.Admission, victim *modelSession) {
+func (m *model) place(at session.Commit, r session.Registration) (_ session.Admission, victim *modelSession) {
 	promises := 0
 	for _, c := range m.known {
 		if c.protected && c.key != r.Credential {
@@ -253,6 +292,8 @@ func (m *model) place(r session.Registration) (_ session.Admission, victim *mode
 		return lease, victim
 	case m.live[r.Credential] != nil || len(m.live) < m.limits.Slots:
 		return session.Admission{Decision: session.Opened, Yielded: true}, nil
+	case m.lean && r.Tenure == session.Yield && r.First == 1 && r.Requests == 1 && (r.Window == 1 || m.guessesOneOff(at, m.credential(r.Credential))):
+		return session.Admission{Decision: session.Passing}, nil
 	case len(m.live) == m.limits.Slots && m.victim() != nil:
 		return session.Admission{Decision: session.Opened, Yielded: true}, m.victim()
 	case r.Requests > 0 && r.First != 1:
@@ -260,6 +301,21 @@ func (m *model) place(r session.Registration) (_ session.Admission, victim *mode
 	default:
 		return session.Admission{Decision: session.Passing}, nil
 	}
+}
+
+// guessesOneOff wants a last session of one request that followed a pause, and a pause since that no slot would be worth.
+func (m *model) guessesOneOff(at session.Commit, c *modelCredential) bool {
+	last, before := c.newest(), 0
+	if len(c.receipts) > 1 {
+		before = int(c.receipts[0].id)
+	}
+	numbers, pause := int(at)-1-int(last.id), m.clock-c.asked
+	brief := numbers >= 2*m.limits.Slots && pause*time.Duration(2*m.limits.Slots) < 150*time.Millisecond*time.Duration(numbers)
+	guess := len(last.ran) == 1 && int(last.id)-before >= numbers/2 && (!c.protected || pause >= 5*time.Second || brief)
+	if guess {
+		m.guessed++
+	}
+	return guess
 }
 
 // surplus returns how many leases there are beyond what a credential may lease.

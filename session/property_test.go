@@ -126,8 +126,12 @@ func (x *trial) registerAgain(t *rapid.T) {
 }
 
 func (x *trial) deliver(t *rapid.T, r session.Registration) {
-	at := x.next()
 	r.First, r.Requests = rapid.SampledFrom([]session.RequestNum{1, 1, 1, 2}).Draw(t, "first"), rapid.IntRange(0, 4).Draw(t, "riding")
+	x.submit(t, r)
+}
+
+func (x *trial) submit(t *rapid.T, r session.Registration) {
+	at := x.next()
 	want := x.model.register(at, r)
 	if r.Abridged = rapid.Bool().Draw(t, "abridged"); r.Abridged {
 		r.Finished = session.Abridge(r.Finished)
@@ -250,6 +254,28 @@ func (x *trial) revise() {
 	}
 }
 
+func (x *trial) beLean() {
+	x.model.lean = true
+	for _, table := range x.tables {
+		hooks := tablehook.Of(table)
+		hooks.CompactSnapshots()
+		hooks.KeepStranded()
+		hooks.BeLean()
+	}
+	x.advance(0)
+}
+
+// visit has a credential write once, as a meter does.
+func (x *trial) visit(t *rapid.T) {
+	r := session.Registration{Credential: x.drawKey(t), Nonce: x.nonce(), Since: x.commit, Window: rapid.SampledFrom([]int{1, 16}).Draw(t, "window"), Tenure: session.Yield}
+	r.Finished, r.First, r.Requests = cmp.Or(x.model.live[r.Credential], x.model.credential(r.Credential).newest()).nonce, 1, 1
+	x.sent = append(x.sent, r)
+	if x.submit(t, r); x.model.live[r.Credential] != nil && x.model.live[r.Credential].nonce == r.Nonce {
+		x.send(t, r.Credential, x.model.live[r.Credential].id, 1, 1)
+	}
+	x.advance(time.Duration(rapid.SampledFrom([]int{0, 10, 300}).Draw(t, "ms")) * time.Millisecond)
+}
+
 func (x *trial) wait(t *rapid.T) {
 	x.advance(time.Duration(rapid.IntRange(0, 8).Draw(t, "seconds")) * time.Second)
 }
@@ -297,6 +323,7 @@ func (x *trial) check(t *rapid.T) {
 	m, lapsed := &x.model, 0
 	_, leased := m.oldest(false)
 	x.checkDebts(t)
+	protected := len(slices.DeleteFunc(slices.Clone(m.known), func(c *modelCredential) bool { return !c.protected }))
 	for _, s := range m.live {
 		if m.lapsed(s) {
 			lapsed++
@@ -305,6 +332,7 @@ func (x *trial) check(t *rapid.T) {
 	for _, table := range x.tables {
 		stats := table.Stats()
 		equal(t, "sessions, lapsed, receipts", [3]int{stats.Sessions, stats.Lapsed, stats.Receipts}, [3]int{len(m.live), lapsed, len(m.known)})
+		equal(t, "protected", stats.Protected, protected)
 		equal(t, "horizon", stats.Horizon, m.horizon)
 		equal(t, "room", stats.Room.Available, max(0, m.limits.Slots-leased+lapsed))
 		equal(t, "pressure", stats.Pressure, 2*(leased-lapsed) >= m.limits.Slots)
@@ -318,7 +346,9 @@ func (x *trial) check(t *rapid.T) {
 				}
 				continue
 			}
-			equal(t, "receipt", got, m.receiptOf(s))
+			if want := m.receiptOf(s); want.Known || !m.lean { // a lean table also knows stranded sessions, which the model lacks
+				equal(t, "receipt", got, want)
+			}
 			if kept := table.AppendReplies(nil, s.key, s.id); !slices.Equal(kept, m.repliesOf(s)) {
 				t.Fatalf("the receipt keeps %v, want %v", kept, m.repliesOf(s))
 			}
@@ -382,5 +412,36 @@ func TestAgainstModel(t *testing.T) {
 	t.Log(seen)
 	if len(seen) != paths {
 		t.Error("some outcomes never occurred")
+	}
+}
+
+// TestLeanRulesAgainstModel is the same for the rules of format 7, which it may turn to with protections in the queue.
+// Its tables have room at first, and become crowded as credentials come or the limit falls.
+func TestLeanRulesAgainstModel(t *testing.T) {
+	guessed, requeued := 0, 0
+	for _, receipts := range []int{4, 6, 12} {
+		t.Run(fmt.Sprint(receipts), rapid.MakeCheck(func(t *rapid.T) {
+			x := &trial{dead: map[session.Nonce]bool{}, owed: map[session.Key]debt{}, seen: map[string]int{}}
+			x.model = model{limits: x.drawLimits(t, receipts), live: map[session.Key]*modelSession{}}
+			x.model.limits.Receipts = receipts
+			x.tables = [2]*session.Table{newTable(t, x.model.limits), newTable(t, x.model.limits)}
+			x.upgrade()
+			x.revise()
+			leanAt := rapid.IntRange(0, 1).Draw(t, "lean")
+			for round := range 6 {
+				if round == leanAt {
+					x.beLean()
+				}
+				t.Repeat(map[string]func(*rapid.T){
+					"visit": x.visit, "another visit": x.visit, "a third": x.visit, "register": x.register, "register again": x.registerAgain,
+					"requests": x.requests, "keep alive or close": x.keepAliveOrClose, "wait": x.wait, "restart": x.restart, "": x.check,
+					"reconfigure": func(t *rapid.T) { x.reconfigure(t, receipts) },
+				})
+			}
+			guessed, requeued = guessed+x.model.guessed, requeued+x.model.requeued
+		}))
+	}
+	if t.Logf("%d guesses, %d protections requeued", guessed, requeued); guessed == 0 || requeued == 0 {
+		t.Error("a rule never applied")
 	}
 }

@@ -79,6 +79,39 @@ func TestLRUAndItsViewsAgainstLists(t *testing.T) {
 	readers.Wait()
 }
 
+// The order of a view has long runs in memory, single elements and holes. The LRU changes while it is drained.
+func TestDrainingGivesWhatWasFrozenAndSparesCopies(t *testing.T) {
+	const n = 5 * pageLen
+	for _, disturbed := range []int{0, 20, n} {
+		var l LRU[int]
+		random := rand.New(rand.NewPCG(3, uint64(disturbed)))
+		for i := range n {
+			_, value := l.Add(&Key{byte(i), byte(i >> 8)})
+			*value = i
+		}
+		for i, r := range random.Perm(n)[:disturbed] {
+			[]func(Ref){l.Remove, func(r Ref) { l.Use(r) }, func(r Ref) { l.SetAside(r) }}[i%3](Ref(r + 1))
+		}
+		before := l.Freeze()
+		want := contents(&before)
+		before.Release()
+
+		view, alone := l.Freeze(), l.Bytes()
+		var got []entry
+		for key, value := range view.Drain() {
+			got = append(got, entry{*key, *value})
+			changed := &want[random.IntN(len(want))].key
+			if disturbed == 0 {
+				changed = key // it has been read, so it needs no copy
+			}
+			*l.Edit(l.Find(changed)) = -1
+		}
+		if !slices.Equal(got, want) || disturbed == 0 && l.Bytes() != alone {
+			t.Errorf("with %d out of place, it gave %d elements of %d or others, and %d bytes became %d", disturbed, len(got), len(want), alone, l.Bytes())
+		}
+	}
+}
+
 func TestCopiesEndWithTheirViews(t *testing.T) {
 	var l LRU[int]
 	const n = 10*pageLen - 1

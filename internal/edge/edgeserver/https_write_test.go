@@ -24,7 +24,7 @@ func TestAWriteIsOneCallThatNeedsNoClose(t *testing.T) {
 		first := g.expect("PUT", writePath(1, since, ""), "one", 200, "applied")
 		if holder == "yields" {
 			requireField(t, g.expect("PUT", writePath(1, since, ""), "one", 200, "replayed"), "commit", first["commit"])
-			other.expect("PUT", writePath(1, since, ""), "takes the slot", 200, "applied")
+			other.register(1, "") // which takes the slot
 		}
 
 		again := g.expect("PUT", writePath(1, since, ""), "one", 409, "already_applied")

@@ -219,6 +219,7 @@ func (o *oracle) extend(e vsr.Entry) {
 	}
 	// Any entry advances the table, and so may evict a lapsed session while it is over a lowered limit.
 	o.checkEvictions(e, gaveUp, &before)
+	o.checkReceipts(e, &before)
 	o.learnLosses(e, known)
 	o.learnPositions(e, known)
 	o.learnRevocations()

@@ -5,8 +5,24 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/gateway"
+	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
+
+func TestATableThatFillsAndForgetsUnderFaults(t *testing.T) {
+	slow.Skip(t)
+	t.Parallel()
+	run, _ := Focused("receipts")
+	sum := Sweep(run, 1, 100, 1)
+	for _, failure := range sum.Failures {
+		t.Fatalf("with -focus receipts, seed %d: %v", failure.Seed, failure.Err)
+	}
+	for _, path := range []string{"receipt forgotten beside a protected one", "one-off write, guessed true", "one-off write, guessed false"} {
+		if sum.Paths["table: "+path] == 0 {
+			t.Errorf("no seed met this: %s", path)
+		}
+	}
+}
 
 // Only a credential's newest receipt keeps replies. Random faults hardly ever leave a gateway with the older one.
 func TestAGatewayLearnsFromItsOlderReceiptThatAWriteRan(t *testing.T) {

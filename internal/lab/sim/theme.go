@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"time"
 )
 
 // An ordinary seed spreads its few dozen faults over many kinds, so a bug that needs one feature and two particular
@@ -72,6 +73,10 @@ var themes = []theme{
 		[]string{"crash", "pause", "partition", "handover", "wiped disk", "old disk", "edge crash", "edge pause", "gateway reboot"}},
 	{"kafka", func(f *features, _ *plan, _ *rand.Rand) { f.kafka = true },
 		[]string{"edge crash", "edge pause", "crash", "crash of all", "partition", "handover", "retention limit"}},
+	{"receipts", func(f *features, p *plan, r *rand.Rand) { // the table has room at first, and must forget while protections last
+		f.growth, p.Gateways, p.Holders, p.Leasing = false, 8+r.IntN(5), 0, pick(r, 0, 0, 0.3)
+		p.Limits.Sessions, p.Limits.Receipts, p.WriteEvery = pick(r, 1, 2, 3), 4+r.IntN(5), pick(r, 200*ms, 700*ms, 2*time.Second)
+	}, []string{"operator", "crash", "crash of all", "wiped disk", "gateway reboot", "gateway silence", "old frame"}},
 	{"groups", func(f *features, _ *plan, _ *rand.Rand) { f.grouped = true },
 		[]string{"revocation", "edge crash", "stranded edge"}},
 }

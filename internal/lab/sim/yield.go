@@ -2,9 +2,11 @@ package sim
 
 import (
 	"encoding/binary"
+	"fmt"
 	"time"
 
 	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -55,6 +57,9 @@ func (o *oracle) learnTenure(e vsr.Entry, s *sessionHistory, submit *wire.Submit
 	if answer.Ended {
 		o.w.count("table: session without a slot", 1)
 	}
+	if answer.Ended && o.reference.Stats().Table.Yielded > 0 && wire.Format(e.Format).Has(rule.OneOffWritesPass) {
+		o.w.count(fmt.Sprint("table: one-off write, guessed ", submit.Window > 1), 1)
+	}
 }
 
 // learnRefusal checks a logged answer that ran nothing.
@@ -74,6 +79,32 @@ func (o *oracle) learnRefusal(e vsr.Entry, cred *credential, submit *wire.Submit
 		}
 		s.active = e.Time
 		o.w.count("table: replies from a protected receipt", 1)
+	}
+}
+
+// checkReceipts follows each entry. The table has every receipt whose replies it owes, whether or not anybody asks for them,
+// and counts it as protected. It is within its limit, and forgets nobody before it has reached that.
+func (o *oracle) checkReceipts(e vsr.Entry, before *broker.Stats) {
+	was, is, owed := before.Table, o.reference.Stats().Table, 0
+	for _, cred := range o.credentials {
+		s := cred.owed
+		if !o.owes(e, s) || cred.live == s || o.ownerOf(cred.name) != o {
+			continue
+		}
+		owed++
+		if known := o.reference.Inspect(cred.name); len(known.Replies) == 0 || known.Receipts[0].Session != s.number {
+			o.w.failf("P2: the replies of session %d are gone, %v after it was used", s.number, e.Time-s.active)
+		}
+	}
+	switch forgot := is.Counts.Forgotten > was.Counts.Forgotten; {
+	case is.Protected < owed || is.Protected > is.Receipts:
+		o.w.failf("P7: the table counts %d protected receipts among %d, and owes %d", is.Protected, is.Receipts, owed)
+	case is.Receipts > max(is.Limits.Receipts, was.Receipts, is.Protected, was.Protected):
+		o.w.failf("the table has %d receipts, and its limit is %d", is.Receipts, is.Limits.Receipts)
+	case forgot && is.Receipts < min(was.Limits.Receipts, is.Limits.Receipts):
+		o.w.failf("P7: the table forgot a credential, with %d of %d receipts", is.Receipts, is.Limits.Receipts)
+	case forgot && owed > 0:
+		o.w.count("table: receipt forgotten beside a protected one", 1)
 	}
 }
 

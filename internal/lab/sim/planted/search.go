@@ -59,7 +59,7 @@ func attemptsFor(b bug, earlier catch) []attempt {
 		return []attempt{unitAttempt(test[0], test[2], testFailure)}
 	}
 	if slices.Contains(tableBugs, b) {
-		return []attempt{unitAttempt(table, "TestAgainstModel", modelFailure)}
+		return []attempt{unitAttempt(table, "AgainstModel", modelFailure)}
 	}
 	if *run != "" {
 		return []attempt{simulate("-test.run", *run, "-seeds", strconv.Itoa(*seeds))}
@@ -70,7 +70,7 @@ func attemptsFor(b bug, earlier catch) []attempt {
 	}
 	for tests, family := range map[string][]bug{
 		"Move": moveBugs, "Resize|Fork|Lineup": forkBugs, "Split": slices.Concat(splitBugs, regroupBugs), "Kafka": kafkaBugs, "Command": orderBugs,
-		"ColdStart|Unreadable": unreadableBugs,
+		"ColdStart|Unreadable": unreadableBugs, "FillsAndForgets": receiptBugs,
 	} {
 		if slices.Contains(family, b) {
 			list = append(list, simulate("-test.run", tests))

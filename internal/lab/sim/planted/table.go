@@ -48,7 +48,43 @@ var tableBugs = []bug{
 		"2*(t.leased()-t.lapse.count)", "2*(t.slots.Len()-t.lapse.count)",
 	},
 	{
+		"in place: a crowded table keeps no order", "session/inplace.go",
+		" && crowdedShare*(t.history.Len()+1) <= (crowdedShare-1)*t.limits.Receipts", " && t.history.Len() < t.limits.Receipts",
+	},
+	{
+		"in place: a longer lease revives protections", "session/inplace.go",
+		"	if !t.lean || first <= t.firstPeriod {\n", "	if !t.lean || first <= t.firstPeriod {\n		t.firstPeriod = max(0, min(first, t.firstPeriod))\n",
+	},
+	{
+		"in place: the rest of a burst is taken for a one-off write", "session/oneoff.go",
+		" || last-before < numbers/2", " || before > last",
+	},
+	{
 		"a change shows in a snapshot that is being written", "internal/base/flat/lru.go",
 		"		l.elements.save(r)\n", "",
+	},
+}
+
+// receiptBugs are in the rules by which receipts stay in their places.
+var receiptBugs = []bug{
+	{
+		"in place: a timed protection does not keep a receipt", "session/protect.go",
+		"		if !t.isTimed(m) {\n", "		if t.countTimed(m, -1); true {\n",
+	},
+	{
+		"in place: protections end a period early", "session/inplace.go",
+		"periodOf(t.clock - t.limits.Lease)", "periodOf(t.clock-t.limits.Lease) + 1",
+	},
+	{
+		"in place: a renewed protection is counted twice", "session/protect.go",
+		"	t.countTimed(m, -1)\n	m.lastUse", "	m.lastUse",
+	},
+	{
+		"in place: a checkpoint's timed protections are not counted", "session/snapshot_upgraded.go",
+		"		t.countTimed(m, +1)\n", "",
+	},
+	{
+		"in place: a one-off write passes without request 1", "session/oneoff.go",
+		" || r.First != 1", "",
 	},
 }
