@@ -198,7 +198,9 @@ func TestProtectionRunsOutInAnIdleClusterWithoutSessions(t *testing.T) {
 		w.until("a gateway that yields was served", func() bool { return displaced.told })
 		w.devices[1].vanish()
 		w.put()
-		w.command(broker.AppendEndSession(nil, w.devices[0].cred.name, 0))
+		for _, d := range w.devices {
+			w.command(broker.AppendEndSession(nil, d.cred.name, 0))
+		}
 		w.runFor(time.Second)
 		w.runFor(80 * time.Second)
 		w.expect(table().Sessions == 0 && table().Protected > 0, "only a protected receipt was left")

@@ -60,6 +60,10 @@ var tableBugs = []bug{
 		" || last-before < numbers/2", " || before > last",
 	},
 	{
+		"in place: a one-off write passes without request 1", "session/oneoff.go",
+		" || r.First != 1", "",
+	},
+	{
 		"a change shows in a snapshot that is being written", "internal/base/flat/lru.go",
 		"		l.elements.save(r)\n", "",
 	},
@@ -82,9 +86,5 @@ var receiptBugs = []bug{
 	{
 		"in place: a checkpoint's timed protections are not counted", "session/snapshot_upgraded.go",
 		"		t.countTimed(m, +1)\n", "",
-	},
-	{
-		"in place: a one-off write passes without request 1", "session/oneoff.go",
-		" || r.First != 1", "",
 	},
 }
