@@ -54,7 +54,7 @@ func (p *plan) joinCluster(index, count int) { p.Group = wire.Group{Index: index
 func (w *World) addOtherGroups() {
 	for index := 1; index < w.plan.Group.Count; index++ {
 		p := drawPlan(w.rand)
-		p.UpgradeBy, p.Length, p.Edges = 0, w.plan.Length, w.plan.Edges
+		p.UpgradeBy, p.Length, p.Edges, p.VSR.FenceAfter = 0, w.plan.Length, w.plan.Edges, w.plan.VSR.FenceAfter
 		p.joinCluster(index, w.plan.Group.Count)
 		w.logf("plan of group %d %+v", index, p)
 		g := w.addGroup(p)

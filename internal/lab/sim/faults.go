@@ -201,7 +201,7 @@ func (w *World) spoil(m *machine, harm func(*machine)) {
 }
 
 // swapDisks gives a quorum of replicas empty disks, which must admit none of
-// them, and later gives them back their own.
+// them unless one is excused, and later gives their own back to those that were not admitted.
 func (w *World) swapDisks() {
 	if slices.ContainsFunc(w.machines, func(m *machine) bool { return m.bad }) {
 		return
@@ -213,8 +213,10 @@ func (w *World) swapDisks() {
 		m.fs, m.bad, m.borrowed = vfs.NewMem(w.rand.Uint64()), true, true
 		w.self.after(w.upTo(100*ms), m.start)
 		w.self.after(time.Second, func() {
-			m.crash(true)
-			m.fs, m.borrowed = own, false
+			if m.crash(true); m.borrowed {
+				m.fs = own
+			}
+			m.borrowed, m.mayKeepDisk = false, false
 			w.self.after(w.upTo(100*ms), m.start)
 		})
 	}

@@ -65,6 +65,9 @@ func (m *machine) noteProposed(entries []vsr.Entry) {
 		}
 		made.allowed = cmp.Or(m.w.plan.VSR.Suspect, 150*ms) + usual
 		o.made[e.Sum], o.newest[m.process] = made, made
+		if !m.superseded() {
+			m.checkExcuses(&e, o.made[e.Parent])
+		}
 		if last := o.made[e.Parent]; last != nil && last.View != e.View && !m.abandoned {
 			m.checkInheritance(e.View, last)
 		}
@@ -137,7 +140,7 @@ func (o *oracle) hearVote(from int, vote *vsr.Vote) {
 	}
 }
 
-// voters returns the runs that voted for a view. One that a cold start has left out takes itself for a member, but is none.
+// voters returns the runs that voted for a view. One that is fenced, or that a cold start has left out, takes itself for a member, but is none.
 func (o *oracle) voters(view vsr.View) (runs []*process) {
 	for _, b := range o.ballots[view] {
 		var newest vsr.Incarnation
@@ -146,7 +149,7 @@ func (o *oracle) voters(view vsr.View) (runs []*process) {
 				newest = run
 			}
 		}
-		if !newest.Cold || newest.Boot != 0 {
+		if newest.Since == (vsr.Stamp{}) || newest.Boot != 0 {
 			runs = append(runs, b.run)
 		}
 	}

@@ -27,6 +27,7 @@ type machine struct {
 	disk  *store.Store
 
 	residence
+	fencing
 	cast      *cast      // nil until the group is first resized
 	following *following // set if its log comes from other machines first
 	*process
@@ -82,7 +83,7 @@ func (m *machine) identity() store.Identity {
 }
 
 func (m *machine) start() {
-	if !m.dead || m.retired {
+	if !m.dead || m.retired || m.lost {
 		return
 	}
 	if m.following != nil {
@@ -122,7 +123,7 @@ func (m *machine) runNode(disk *store.Store, found vsr.Recovered) {
 	if found.Damaged && !m.bad {
 		w.failf("replica %d took a crash for damage", m.index)
 	}
-	m.disk, m.savedView = disk, found.Meta.View
+	m.disk, m.savedView, m.savedRecalls = disk, found.Meta.View, found.Meta.Recalled
 	w.count("started with unchecked log", uint64(min(disk.Unchecked(), 1)))
 	config := replica.Config{
 		Config: p.VSR, Limits: p.Limits, DiskBudget: cmp.Or(m.budget, p.DiskBudget), EntryBytes: p.EntryBytes,
@@ -166,9 +167,10 @@ func (m *machine) runNode(disk *store.Store, found vsr.Recovered) {
 // checks that claim against what a power cut would leave.
 func (m *machine) watchRecovery() {
 	w, s := m.w, m.node.Status()
-	if s.Member && m.borrowed {
-		w.failf("P9: replica %d was admitted while a quorum of disks was empty", m.index)
+	if s.Member && m.borrowed && !m.mayKeepDisk {
+		w.failf("P9: replica %d was admitted while a quorum of disks was empty, none of them an excused replica's", m.index)
 	}
+	m.borrowed = m.borrowed && !s.Member
 	if m.rotten || m.failing || m.leaving || !s.Member || !s.Whole {
 		return
 	}
@@ -239,7 +241,7 @@ func (m *machine) crash(power bool) {
 	}
 	m.fs.Kill()
 	for _, peer := range m.peers() {
-		if !m.arriving && !m.w.network.cut[m.index][peer.index] {
+		if !m.arriving && !m.lost && !m.w.network.cut[m.index][peer.index] {
 			peer.after(m.w.upTo(m.w.plan.Peers.Delay), func() {
 				if !peer.refuses(m) {
 					peer.node.PeerDown(m.index)
@@ -260,6 +262,7 @@ func (m *machine) Send(to int, message vsr.Message) {
 	}
 	if !m.superseded() {
 		m.checkMessage(message)
+		m.checkFenceRules(message)
 	} else if ack, ok := message.(*vsr.Ack); ok {
 		w.oracle.vouched[m.process] = vsr.Stamp{View: ack.View, Op: ack.Op}
 	}
@@ -275,6 +278,9 @@ func (m *machine) Send(to int, message vsr.Message) {
 	}
 	if to >= len(m.peers()) || w.network.cut[m.index][to] || w.network.choked[m.index] && message.Channel() != vsr.ChannelControl ||
 		w.network.intercept != nil && w.network.intercept(m.index, to, message) {
+		return
+	}
+	if m.lost != m.find(to).lost {
 		return
 	}
 	if _, ok := message.(*vsr.Probe); ok {

@@ -19,6 +19,7 @@ type oracle struct {
 	clockHistory
 	crewHistory
 	commitHistory
+	fenceHistory
 	lossHistory
 	logTimeHistory
 
@@ -114,7 +115,7 @@ type sessionHistory struct {
 
 func newOracle(w *World) *oracle {
 	return &oracle{
-		w: w, reference: broker.New(), offsets: map[string]uint64{}, deletable: map[string]bool{}, commitHistory: newCommitHistory(),
+		w: w, reference: broker.New(), offsets: map[string]uint64{}, deletable: map[string]bool{}, commitHistory: newCommitHistory(), fenceHistory: newFenceHistory(),
 		clockHistory: clockHistory{heardWalls: map[*process]uint{}},
 		sessions:     map[wire.SessionID]*sessionHistory{}, lastWrite: map[int]int{}, views: map[vsr.View]viewHistory{},
 	}
@@ -197,6 +198,7 @@ func (o *oracle) extend(e vsr.Entry) {
 	if holders <= o.w.plan.Replicas/2 {
 		o.w.failf("P1: op %d was applied when only %d replicas had synced it", e.Op, holders)
 	}
+	o.checkQuorumOfUnexcused(&e)
 	parts := []broker.Part{{Size: len(e.Body())}}
 	if e.Kind != vsr.KindBatch {
 		parts = nil

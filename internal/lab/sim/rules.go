@@ -89,7 +89,7 @@ type watchedDisk struct {
 func (d *watchedDisk) SaveMeta(meta vsr.Meta) error {
 	err := d.Store.SaveMeta(meta)
 	if err == nil {
-		d.m.savedView = meta.View
+		d.m.savedView, d.m.savedRecalls = meta.View, meta.Recalled
 	}
 	return err
 }

@@ -18,6 +18,7 @@ type features struct {
 	orders                                                  bool // fleet commands
 	readErrors                                              bool // on all replicas at once
 	postponing                                              bool // of checkpoints
+	fences                                                  bool // within a run's time
 	split                                                   bool // which rules out all the others
 	mqtt, growth, expiries, shared, grouped, moved, resized bool
 }
@@ -25,7 +26,7 @@ type features struct {
 func featuresOf(seed uint64) features {
 	return features{
 		mqtt: seed%5 == 0, growth: seed%13 == 6, expiries: seed%3 == 1, orders: seed%8 == 2, shared: seed%7 == 3, grouped: seed%7 == 5, resized: seed%13 == 9,
-		readErrors: seed%17 == 8, postponing: seed%11 == 4,
+		readErrors: seed%17 == 8, postponing: seed%11 == 4, fences: seed%19 < 6,
 	}
 }
 
@@ -61,6 +62,8 @@ var themes = []theme{
 		[]string{"crash in a write", "failed sync", "wiped disk", "old disk", "bit flip at rest", "bit flip in use", "lagging minority", "crash of all"}},
 	{"read-errors", func(f *features, _ *plan, _ *rand.Rand) { f.readErrors = true },
 		[]string{"crash", "crash of all", "partition", "handover", "consumer restart"}},
+	{"fences", func(f *features, _ *plan, _ *rand.Rand) { f.fences = true },
+		[]string{"crash", "crash of all", "partition", "pause", "old disk", "too many empty disks", "start without some replicas"}},
 	{"upgrade", func(_ *features, p *plan, _ *rand.Rand) { p.UpgradeBy = p.Length / 2 },
 		[]string{"crash", "handover", "edge crash", "gateway reboot"}},
 	{"moves", func(f *features, _ *plan, _ *rand.Rand) { f.moved = true },

@@ -103,6 +103,10 @@ func (w *World) play(seed uint64, with features) Result {
 	if with.postponing {
 		w.plan.postponeCheckpoints()
 	}
+	if with.fences {
+		w.plan.hastenFences(r)
+		w.loseSitesOften()
+	}
 	if with.split {
 		return w.playSplits(seed, with)
 	}

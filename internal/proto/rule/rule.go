@@ -194,6 +194,10 @@ const (
 	OneOffWritesPass Rule = 7 // a registration with one write that nothing follows takes no other session's slot
 	TablesInPlace    Rule = 7 // receipts and tags are kept in order of use only while their tables are nearly full
 
+	// Replication.
+
+	Fences Rule = 7 // a primary fences silent replicas, and entries' headers excuse them from cold starts
+
 	// Fleet commands.
 
 	FleetNamedSender Rule = 7 // a status or a cancellation may name the command's sender

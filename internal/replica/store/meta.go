@@ -25,7 +25,7 @@ const (
 // metaRecord is the contents of a meta file.
 //
 //	| sum 8 | "HGMETA" | version 2 | cluster 16 | replica 4 | whole 1 | capped 1 | replicas 1 | unused 1 |
-//	| generation 8 | view 8 | keep 8 | sealed 8 | folder 8 | left 8 | zero 40 |
+//	| generation 8 | view 8 | keep 8 | sealed 8 | folder 8 | left 8 | recalled 8 x 5 |
 //
 // Little-endian. The sum is XXH3-64 of the other 120 bytes, in every version.
 type metaRecord struct {
@@ -56,6 +56,9 @@ func (m *metaRecord) encode(b []byte) {
 	for i, v := range [...]uint64{m.generation, uint64(m.View), uint64(m.Keep), uint64(m.sealed), m.Folder, m.left} {
 		le.PutUint64(b[40+8*i:], v)
 	}
+	for i, view := range m.Recalled {
+		le.PutUint64(b[88+8*i:], uint64(view))
+	}
 	le.PutUint64(b, xxh3.Hash(b[8:metaSize]))
 }
 
@@ -67,10 +70,14 @@ func decodeMeta(b []byte) (metaRecord, error) {
 	if v := le.Uint16(b[14:]); v != metaVersion {
 		return metaRecord{}, &versionError{"meta record", int(v), metaVersion}
 	}
+	var recalled vsr.Recalls
+	for i := range recalled {
+		recalled[i] = vsr.View(le.Uint64(b[88+8*i:]))
+	}
 	return metaRecord{
 		Meta: vsr.Meta{
 			View: vsr.View(le.Uint64(b[48:])), Keep: vsr.Op(le.Uint64(b[56:])),
-			Whole: b[36] == 1, Replicas: int(b[38]), Unused: b[39] == 1, Folder: le.Uint64(b[72:]),
+			Whole: b[36] == 1, Replicas: int(b[38]), Unused: b[39] == 1, Folder: le.Uint64(b[72:]), Recalled: recalled,
 		},
 		id:         Identity{Cluster: [16]byte(b[16:]), Replica: int(le.Uint32(b[32:]))},
 		generation: le.Uint64(b[40:]),

@@ -64,8 +64,14 @@ func (r *Replica) onPrimaryBeat(from int, m *Beat) {
 	}
 	b.streaming = false
 	r.learnCommit(m.Commit)
-	// Rejoining would erase the mark by which a later run knows to save what it gives up.
 	me := m.Roster[r.cfg.Index]
+	if me.Boot == 0 && !me.Cold && me.Since.Op > m.Commit {
+		return // a quorum may yet overrule the fence, and need this run for that
+	}
+	if r.fencer.heed(me) {
+		r.renew()
+	}
+	// Rejoining would erase the mark by which a later run knows to save what it gives up.
 	if !r.member() && me.Boot != r.boot && (me.Boot != 0 || !r.behindColdStart(m)) {
 		r.host.Send(from, &Rejoin{Boot: r.boot, Previous: me.Since})
 	}

@@ -112,6 +112,12 @@ func (r *Replica) beat() {
 		m.LacksOld = first <= m.Checkpoint
 		_, _, m.LacksNew = r.disk.Hole(max(first, m.Checkpoint+1), min(r.commit, r.writer.synced))
 	}
+	if complaining {
+		m.Recalled = r.meta.Recalled
+	}
+	if head := r.log.head(); m.Head == head.Stamp() {
+		m.Excused = head.Excused
+	}
 	if m.Leading {
 		m.Transit = min(r.primary.transit, 4*r.timeout())
 	}

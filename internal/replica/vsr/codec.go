@@ -89,6 +89,14 @@ func (c *codec) flags(flags ...*bool) {
 	}
 }
 
+func (c *codec) set(s *Set) {
+	if c.parts != nil {
+		c.parts[0] = append(c.parts[0], uint8(*s))
+	} else {
+		*s = Set(c.in.U8())
+	}
+}
+
 // rest is a message's last field.
 func (c *codec) rest(data *[]byte) {
 	if c.parts != nil {
@@ -184,6 +192,10 @@ func (m *Beat) fields(c *codec) {
 	if c.version >= 7 {
 		c.flags(&m.Probes, &m.Unhindered)
 		number(c, &m.Doubts)
+		c.set(&m.Excused)
+		for i := 0; m.Complaining && i < len(m.Recalled); i++ {
+			number(c, &m.Recalled[i])
+		}
 	}
 }
 
@@ -192,6 +204,10 @@ func (m *Invite) fields(c *codec) {
 	c.flags(&m.Cold, &m.Inquires)
 	for i := range m.Boots {
 		number(c, &m.Boots[i])
+	}
+	if c.version >= 7 {
+		c.flags(&m.Fenced)
+		number(c, &m.ExcusedIn)
 	}
 }
 

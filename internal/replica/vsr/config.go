@@ -21,6 +21,8 @@ type Config struct {
 	// Silence between a primary and its quorum ends the view after this long. It is at least Suspect, its
 	// default, and lengthens no other wait in this package: a peer that counts as down is still not asked or chosen.
 	Silence time.Duration
+	// FenceAfter is how long replicas are silent before they are fenced, if the group could spare no other: 10 s, or twice Silence if that is more.
+	FenceAfter time.Duration
 
 	// PipelineBytes and PipelineEntries bound what a replica holds that is not
 	// yet synced, committed or applied: a primary stops proposing, and a backup
@@ -69,6 +71,7 @@ func (c Config) withDefaults() Config {
 	c.Heartbeat = cmp.Or(c.Heartbeat, 20*time.Millisecond)
 	c.Suspect = cmp.Or(c.Suspect, 150*time.Millisecond)
 	c.Silence = max(c.Silence, c.Suspect)
+	c.FenceAfter = cmp.Or(c.FenceAfter, max(10*time.Second, 2*c.Silence))
 	c.PipelineBytes = cmp.Or(c.PipelineBytes, 32<<20)
 	c.PipelineEntries = cmp.Or(c.PipelineEntries, 256)
 	c.TailBytes = cmp.Or(c.TailBytes, 16<<20)

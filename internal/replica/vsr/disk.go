@@ -28,6 +28,8 @@ type Meta struct {
 	// Folder is drawn at random by a replica of a later lineup than the first, so that a fork can name its disk.
 	// Damage makes it 0, as it clears Whole.
 	Folder uint64
+	// Recalled is saved together with View.
+	Recalled Recalls
 }
 
 // Recovered is what a Disk held when it was opened. All of it is synced.

@@ -35,19 +35,23 @@ func (r *Replica) able() bool {
 
 // electorate returns how many replicas, this one included, are members that
 // complain; whether every replica complains; and how many disks are not whole.
-// A replica that is absent with the operator's leave counts as an empty one that complains.
+// A replica that is absent counts as one that complains, and unless it is excused as an empty one.
 func (r *Replica) electorate() (members int, everyone bool, damaged int) {
+	absent, voters := r.absence(), r.voters()
 	everyone = true
 	for i := range r.cfg.Replicas {
-		member, whole, complains := r.member(), r.countsAsWhole(), true
+		whole, complains := r.countsAsWhole(), true
 		switch p := &r.peers[i]; {
-		case r.absent(i):
-			member, whole = false, false
+		case absent.all.Has(i):
+			if !absent.excused {
+				damaged++
+			}
+			continue
 		case i != r.cfg.Index:
-			member, whole, complains = p.Member, p.Whole || !r.live(i), r.live(i) && p.Complaining
+			whole, complains = p.Whole || !r.live(i), r.live(i) && p.Complaining
 		}
 		everyone = everyone && complains
-		if member && complains {
+		if voters.Has(i) && complains {
 			members++
 		}
 		if !whole {
@@ -55,6 +59,19 @@ func (r *Replica) electorate() (members int, everyone bool, damaged int) {
 		}
 	}
 	return members, everyone, damaged
+}
+
+// voters returns the members in reach, this one included, but for those that a fence parts from it.
+// A run that was fenced out of reach still takes itself for a member.
+func (r *Replica) voters() Set {
+	own, self := r.logRoster(), r.cfg.Index
+	return setOf(r.cfg.Replicas, func(i int) bool {
+		if i == self {
+			return r.member()
+		}
+		theirs := &r.peers[i].Roster
+		return r.isLiveMember(i) && !own.shutsOut(i, theirs) && !theirs.shutsOut(self, &own)
+	})
 }
 
 // considerStanding starts a view change once enough replicas complain. Each
@@ -97,8 +114,9 @@ func (r *Replica) isRival(i int) bool {
 func (r *Replica) HasApplied() bool { return !r.applier.loading && r.applier.finished >= r.commit }
 
 func (r *Replica) hasNewestLog() bool {
+	absent := r.absence().all
 	for i := range r.cfg.Replicas {
-		if !r.absent(i) && r.log.head().Stamp().Before(r.peers[i].Head) {
+		if !absent.Has(i) && r.log.head().Stamp().Before(r.peers[i].Head) {
 			return false
 		}
 	}
@@ -158,11 +176,18 @@ func (r *Replica) stand(cold bool) {
 	r.transfer.abandon()
 	e := &r.election
 	e.invite = &Invite{View: v, Cold: cold, Inquires: r.firstDeadline(r.commit) != 0}
+	var absent absence
+	if cold {
+		absent, e.invite.Fenced = r.absence(), r.log.mayHoldFence(r.commit, r.cfg.Lineup)
+	}
 	for i := range r.cfg.Replicas {
-		if !cold || !r.absent(i) {
+		if !absent.all.Has(i) {
 			e.invite.Boots[i] = r.bootOf(i)
+		} else if absent.excused {
+			e.invite.ExcusedIn = r.log.head().View
 		}
 	}
+	r.meta.Recalled.note(e.invite)
 	e.owed, e.invited, e.votes, e.wonAt = true, false, [MaxReplicas]*Vote{}, 0
 	e.deadline = r.now + 2*r.timeout()<<min(e.failures, 5)
 }
@@ -172,7 +197,7 @@ func (r *Replica) stand(cold bool) {
 func (r *Replica) onInvite(from int, m *Invite) {
 	e := &r.election
 	if m.Cold && !r.invitesAll(m) {
-		return // its sender is configured for another size, or has a leave that this run lacks
+		return // its sender is configured for another size, or has a leave that this run lacks, or an outdated excuse
 	}
 	if from != r.cfg.primaryOf(m.View) || m.Boots[r.cfg.Index] != r.boot || !m.Cold && !r.member() {
 		return
@@ -183,6 +208,7 @@ func (r *Replica) onInvite(from int, m *Invite) {
 	if m.View > r.meta.View {
 		r.enterView(m.View)
 		e.invite = m
+		r.meta.Recalled.note(m)
 	}
 	if r.mode == waiting && e.invite != nil && *e.invite == *m {
 		e.owed = true
@@ -234,7 +260,7 @@ func (r *Replica) countVotes() {
 	e := &r.election
 	need := r.cfg.quorum()
 	if e.invite.Cold {
-		need = r.cfg.Replicas - r.leftOut(e.invite)
+		need = r.cfg.Replicas - e.invite.leftOut(r.cfg.Replicas).Len()
 	}
 	good, undecided := r.tally()
 	switch {
@@ -252,9 +278,10 @@ func (r *Replica) countVotes() {
 func (r *Replica) tally() (good, undecided uint) {
 	e := &r.election
 	var newest Roster
-	damaged := r.leftOut(e.invite)
+	damaged := (e.invite.leftOut(r.cfg.Replicas) &^ e.invite.excused(r.cfg.Replicas)).Len()
 	for _, v := range e.votes {
-		if v != nil {
+		// The vote of a newer log is as if it had been lost. It may have a fence that a quorum can still overrule.
+		if v != nil && !r.log.head().Stamp().Before(v.Head) {
 			newest.merge(&v.Roster)
 			if !v.Whole {
 				damaged++
@@ -279,16 +306,6 @@ func (r *Replica) tally() (good, undecided uint) {
 		}
 	}
 	return good, undecided
-}
-
-// leftOut returns how many replicas an invitation names no run of.
-func (r *Replica) leftOut(m *Invite) (n int) {
-	for _, boot := range m.Boots[:r.cfg.Replicas] {
-		if boot == 0 {
-			n++
-		}
-	}
-	return n
 }
 
 // watchCandidacy ends one that is overdue. It may take longer only while some replica is saving its view.

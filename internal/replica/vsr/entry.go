@@ -33,7 +33,7 @@ type Kind uint8
 // The kinds of entry.
 const (
 	KindBatch  Kind = iota + 1 // the state machine's commands
-	KindRoster                 // opens a view or rejoins a replica; the state machine sees only its header, and Entry.Unsure
+	KindRoster                 // opens a view, or rejoins or fences a replica; the state machine sees only its header, and Entry.Unsure
 )
 
 // The entry format.
@@ -52,6 +52,8 @@ var ErrDamaged = errors.New("damaged entry")
 //
 //	| sum 8 | body sum 8 | parent 8 | view 8 | op 8 | commit 8 | time 8 | last 8 |
 //	| numbers 4 | body length 4 | format 1 | kind 1 | clock 6 |
+//
+// From format 7 the kind has only the two low bits of its byte. The next is Fenced, and the other five are Excused.
 //
 // Little-endian. Sums are XXH3-64, and sum covers the rest of the header.
 type Header struct {
@@ -73,7 +75,18 @@ type Header struct {
 	// Unlike Time it runs on while the cluster is down. It never falls, and it is
 	// 0 in format 1.
 	Clock uint64
+	// Fenced says that the log's roster, as of this entry, admits no run of some replica. Excused are the
+	// replicas whose fences are committed. They are here because a replica that has restarted knows no roster.
+	Fenced  bool
+	Excused Set
 }
+
+// The parts of the kind's byte.
+const (
+	kindMask     = 0b11
+	fencedBit    = 1 << 2
+	excusedShift = 3
+)
 
 // Stamp returns the entry's name.
 func (h *Header) Stamp() Stamp { return Stamp{h.View, h.Op} }
@@ -92,7 +105,8 @@ func (h *Header) Append(b []byte) []byte {
 		b = le.AppendUint64(b, v)
 	}
 	b = le.AppendUint32(le.AppendUint32(b, h.Numbers), h.Length)
-	return le.AppendUint64(b, uint64(h.Format)|uint64(h.Kind)<<8|h.Clock<<16)
+	kind := uint8(h.Kind) | wire.Flag(h.Fenced, fencedBit) | uint8(h.Excused)<<excusedShift
+	return le.AppendUint64(b, uint64(h.Format)|uint64(kind)<<8|h.Clock<<16)
 }
 
 // DecodeHeader reads and verifies the header at the start of b.
@@ -104,7 +118,8 @@ func DecodeHeader(b []byte) (Header, error) {
 		Sum: le.Uint64(b), BodySum: le.Uint64(b[8:]), Parent: le.Uint64(b[16:]), View: View(le.Uint64(b[24:])),
 		Op: Op(le.Uint64(b[32:])), Commit: Op(le.Uint64(b[40:])), Time: time.Duration(le.Uint64(b[48:])),
 		Last: wire.Commit(le.Uint64(b[56:])), Numbers: le.Uint32(b[64:]), Length: le.Uint32(b[68:]),
-		Format: b[72], Kind: Kind(b[73]), Clock: le.Uint64(b[72:]) >> 16,
+		Format: b[72], Kind: Kind(b[73] & kindMask), Clock: le.Uint64(b[72:]) >> 16,
+		Fenced: b[73]&fencedBit != 0, Excused: Set(b[73] >> excusedShift),
 	}
 	switch {
 	case h.Sum != xxh3.Hash(b[8:HeaderSize]):

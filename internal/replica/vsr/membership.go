@@ -83,13 +83,16 @@ func (r *Replica) checkMembership() {
 			r.counts.Rejoins++
 		}
 	case !r.member():
-	case r.admitted() && !me.Cold:
+	case r.admitted() && !me.Cold && !me.isFence():
 		r.stop(ErrReplaced)
 	default:
-		// The cold start that admitted this run did not last, or a later one went without it.
-		r.since, r.boot = Stamp{}, r.host.Random()
+		// It has been fenced, the cold start that admitted it did not last, or a later one went without it.
+		r.renew()
 	}
 }
+
+// renew ends this run, and begins another in the same process, which has yet to rejoin.
+func (r *Replica) renew() { r.since, r.boot = Stamp{}, r.host.Random() }
 
 // mayJoin reports whether the disk holds the whole retained log through the
 // entry that admits this run. That entry must be committed, unless every

@@ -73,6 +73,10 @@ type Beat struct {
 	Probes     bool   // it sends and takes Probes
 	Unhindered bool   // a quorum would store its entries without delay
 	Doubts     uint64 // bit i: the path from replica i has lately stalled
+
+	// So are these. See absence.go.
+	Excused  Set     // by the entry at Head
+	Recalled Recalls // only if it is Complaining
 }
 
 // An Invite asks for votes that make the sender the primary of View. It names
@@ -81,10 +85,14 @@ type Beat struct {
 type Invite struct {
 	control
 	View  View
-	Cold  bool // every replica votes, rejoined or not
+	Cold  bool // every replica that it names votes, rejoined or not
 	Boots [MaxReplicas]uint64
 	// Inquires asks for Vote.Vouched. Earlier versions ignore that.
 	Inquires bool
+
+	// These are sent from version 7 on, and set only in a cold start. See absence.go.
+	Fenced    bool // by the candidate's log a fence may stand
+	ExcusedIn View // of the candidate's last entry, if that excuses the replicas which Boots leaves out; or else 0
 }
 
 // A Vote promises to accept nothing from a view before View. If it is not Whole, only this run may remember that.

@@ -27,6 +27,7 @@ type primary struct {
 	opening   Op   // the view's first entry
 	open      bool // that entry is applied
 	roster    Roster
+	excused   Set         // Header.Excused
 	format    uint8       // from Mark
 	clock     uint64      // from Mark
 	skip      wire.Commit // numbers that the next entry passes over
@@ -51,6 +52,9 @@ func (r *Replica) openView(invite *Invite) {
 	r.mode, r.election = leading, election{}
 	r.primary = primary{opening: opening.Op, roster: r.logRoster(), stamped: r.now, quorate: r.now}
 	r.counts.ViewsOpened++
+	if head := r.log.head(); !r.isInherited(head) {
+		r.primary.excused = head.Excused
+	}
 	var numbers int
 	var unsure wire.Commit
 	if wire.Format(r.log.head().Format).Has(rule.UnsureNumbers) {
@@ -64,6 +68,7 @@ func (r *Replica) openView(invite *Invite) {
 		for i := range r.cfg.Replicas {
 			r.primary.roster[i] = Incarnation{Boot: invite.Boots[i], Since: opening, Cold: true}
 		}
+		r.primary.excused = invite.excused(r.cfg.Replicas)
 		r.join(opening)
 		r.counts.ColdStarts++
 		if r.cfg.ColdSkip != nil {
@@ -138,11 +143,13 @@ func (r *Replica) propose(kind Kind, buf []byte, numbers int, tag any) {
 		at = head.Time
 	}
 	r.primary.stamped, r.primary.leap = r.now, 0
-	e := Seal(Header{
+	h := Header{
 		Parent: head.Sum, View: r.meta.View, Op: head.Op + 1, Commit: r.commit, Time: max(at, head.Time),
 		Last: head.Last + r.primary.skip + wire.Commit(numbers), Numbers: uint32(numbers), Kind: kind,
-		Format: max(head.Format, r.primary.format), Clock: max(head.Clock, r.primary.clock),
-	}, buf)
+		Format: max(head.Format, r.primary.format), Clock: max(head.Clock, r.primary.clock), Excused: r.primary.excused,
+	}
+	h.Fenced = h.allowsFences() && r.primary.roster.fenced() != 0
+	e := Seal(h, buf)
 	r.primary.skip = 0
 	r.log.push(e, tag)
 	s := r.log.at(e.Op)
@@ -209,7 +216,7 @@ func (r *Replica) onRejoin(from int, m *Rejoin) {
 		return
 	}
 	p.roster[from] = Incarnation{Boot: m.Boot, Since: Stamp{r.meta.View, r.log.head().Op + 1}}
-	p.acked[from] = 0
+	p.acked[from], p.excused = 0, p.excused&^(1<<from)
 	r.proposeRoster(0, 0)
 }
 

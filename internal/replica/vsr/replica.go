@@ -66,6 +66,7 @@ type Replica struct {
 
 	pulse     pulse
 	election  election
+	fencer    fencer
 	primary   primary
 	backup    backup
 	copies    copies
@@ -95,7 +96,7 @@ func New(cfg Config, host Host, disk Disk, machine Machine, health Health, found
 	r.writer = writer{saved: found.Meta, written: found.Head.Op, synced: found.Head.Op}
 	r.saver.current, r.saver.previous = found.Checkpoint.Op, found.Checkpoint.Op
 	r.pulse.ticked, r.election.governed = r.now, r.now
-	r.began = r.now
+	r.began, r.fencer.counted = r.now, r.now
 	r.postponeRetry()
 	if !r.enterLineup() {
 		return r
@@ -127,6 +128,7 @@ func (r *Replica) Tick() {
 	if r.enter() {
 		r.watchClock()
 		r.watchQuorum()
+		r.watchFences()
 		r.watchPaths()
 		r.watchCandidacy()
 		r.mendHistory()

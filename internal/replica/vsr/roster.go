@@ -7,7 +7,7 @@ const MaxReplicas = 5
 
 // An Incarnation is one run of a replica that the log has admitted.
 type Incarnation struct {
-	Boot  uint64 // drawn at random by that run
+	Boot  uint64 // drawn at random by that run; 0 if no run counts
 	Since Stamp  // the entry that admitted it
 	Cold  bool   // that entry opened a view on every replica's vote
 }
@@ -29,6 +29,12 @@ func (e *Entry) Unsure() (numbers wire.Commit) {
 		}
 	}
 	return numbers
+}
+
+// Roster returns the one that the entry carries, or the zero Roster.
+func (e *Entry) Roster() (roster Roster) {
+	roster.absorb(e)
+	return roster
 }
 
 // merge keeps the newer incarnation of each replica.

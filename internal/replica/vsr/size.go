@@ -27,8 +27,7 @@ func (r *Roster) size() (n int) {
 
 // ClusterSize returns the size that an entry shows, or 0 if it is no roster.
 func (e *Entry) ClusterSize() int {
-	var roster Roster
-	roster.absorb(e)
+	roster := e.Roster()
 	return roster.size()
 }
 
@@ -48,15 +47,4 @@ func (r *Replica) fits(size int) bool {
 // be of this cluster. If it has not, the cluster may be larger than is configured.
 func (r *Replica) Knows(index int) bool {
 	return index < r.cfg.Replicas || r.fits(MaxReplicas) && index < MaxReplicas
-}
-
-// invitesAll reports whether an invitation names a run of every replica, but for those
-// that the operator has said are absent.
-func (r *Replica) invitesAll(m *Invite) bool {
-	for i, boot := range m.Boots {
-		if boot != 0 && i >= r.cfg.Replicas || boot == 0 && i < r.cfg.Replicas && !r.mayLeaveOut(i) {
-			return false
-		}
-	}
-	return true
 }

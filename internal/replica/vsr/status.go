@@ -24,6 +24,8 @@ type Counts struct {
 	VotesDiscarded, Rejoins, Truncations     uint64
 	CatchUps, Transfers                      uint64
 	Repairs, Checkpoints                     uint64
+	// Fences are the replicas that it has fenced as the primary.
+	Fences uint64
 	// Postponed are the checkpoints that did not begin when they fell due.
 	Postponed uint64
 	// Overruns are the views that it left because an entry had missed its deadline, and Dropped the entries that it gave up for one.
@@ -59,6 +61,8 @@ type Status struct {
 
 	Reason  string // why the state is not normal
 	Waiting []int  // the replicas whose return would end that
+	// Excused are the replicas that a cold start need not wait for, by the newest log in reach.
+	Excused Set
 	Peers   []PeerStatus
 	Counts
 }
@@ -68,6 +72,8 @@ type PeerStatus struct {
 	Live, Member, Differs bool
 	View                  View
 	Commit                Op
+	// Away is for how long the group has worked while no replica in reach heard it, since this process started.
+	Away time.Duration
 }
 
 // Status describes the replica.
@@ -75,11 +81,11 @@ func (r *Replica) Status() Status {
 	s := Status{
 		View: r.meta.View, Primary: -1, Run: r.boot, Member: r.member(), Counts: r.counts, LastNumber: r.log.head().Last,
 		Head: r.log.head().Op, Synced: r.writer.synced, Commit: r.commit, Applied: r.applier.finished,
-		Checkpoint: r.saver.current, Keep: r.meta.Keep, Peers: make([]PeerStatus, r.cfg.Replicas),
+		Checkpoint: r.saver.current, Keep: r.meta.Keep, Peers: make([]PeerStatus, r.cfg.Replicas), Excused: r.excuses(),
 	}
 	for i := range s.Peers {
 		p := &r.peers[i]
-		s.Peers[i] = PeerStatus{r.live(i), p.Member, r.digests.differs[i], p.View, p.Commit}
+		s.Peers[i] = PeerStatus{r.live(i), p.Member, r.digests.differs[i], p.View, p.Commit, r.fencer.away[i]}
 	}
 	if r.writer.busy {
 		s.Writing = r.now - r.writer.started
@@ -127,15 +133,8 @@ func (r *Replica) Status() Status {
 
 // stallReason says what a replica without a primary is waiting for.
 func (r *Replica) stallReason() (reason string, absent []int) {
-	members := 0
-	for i := range r.cfg.Replicas {
-		switch self := i == r.cfg.Index; {
-		case self && r.member() || r.live(i) && r.peers[i].Member:
-			members++
-		case !self && !r.live(i) && !r.absent(i):
-			absent = append(absent, i)
-		}
-	}
+	members, spared := r.voters().Len(), r.absence().all
+	absent = (setOf(r.cfg.Replicas, func(i int) bool { return i != r.cfg.Index && !r.live(i) }) &^ spared).List()
 	switch _, _, damaged := r.electorate(); {
 	case members >= r.cfg.quorum():
 		return "choosing a primary", nil
@@ -150,8 +149,12 @@ func (r *Replica) stallReason() (reason string, absent []int) {
 			advice = fmt.Sprintf("start replicas %s. At least %d of them must come back with its own disk; if too many disks are lost for that, "+
 				"replacing them does not help, and only \"harrowgate salvage\" does", listed(absent), needed)
 		}
+		all := fmt.Sprintf("all %d replicas", r.cfg.Replicas)
+		if r.excuses() != 0 {
+			all = "all replicas that are not excused"
+		}
 		return fmt.Sprintf("only %d replicas in reach kept running or rejoined; a view needs %d of those, "+
-			"or all %d replicas: %s", members, r.cfg.quorum(), r.cfg.Replicas, advice), absent
+			"or %s: %s", members, r.cfg.quorum(), all, advice), absent
 	}
 	return "all replicas are choosing the newest log", nil
 }

@@ -20,8 +20,9 @@ func (r *Replica) keepsUnreadable() bool {
 
 // votesUnsaved reports whether the replica answers its invitation though the view is not on its disk. Waiting could be for ever,
 // since the peers may need a primary before they can be relied on. A cold start trusts no damaged disk to remember a view, and counts this one as damaged.
+// But while a fence may stand, the next start may ask so few disks that each must remember this one.
 func (r *Replica) votesUnsaved() bool {
-	return r.election.invite.Cold && r.mode == waiting && r.keepsUnreadable()
+	return r.election.invite.Cold && r.mode == waiting && r.keepsUnreadable() && !r.election.invite.Fenced
 }
 
 // offeredHead returns the entry that a candidate's log must reach to have this replica's vote.

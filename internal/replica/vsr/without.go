@@ -5,7 +5,7 @@ import (
 	"fmt"
 )
 
-// A cold start needs every replica's vote, unless an operator gives leave to start without
+// A cold start needs the vote of every replica that is not excused, unless an operator gives leave to start without
 // some. Those count as empty disks. The view's opening entry admits no run of theirs, so
 // whatever they were doing out of reach, they must rejoin before they count again.
 
@@ -78,21 +78,18 @@ func (r *Replica) bootOf(i int) uint64 {
 // inTouch reports whether this replica and another hear each other.
 func (r *Replica) inTouch(i int) bool { return r.live(i) && r.peers[i].Hears&(1<<r.cfg.Index) != 0 }
 
-// mayLeaveOut reports whether the operator's leave names a replica as absent, and still holds.
-func (r *Replica) mayLeaveOut(absent int) bool {
-	if r.leave[r.cfg.Index] == 0 || r.leave[absent] != 0 {
-		return false
+// leftToOperator returns the replicas that the operator's leave names as absent, if that still holds.
+func (r *Replica) leftToOperator() Set {
+	if r.leave[r.cfg.Index] == 0 {
+		return 0
 	}
 	for i, boot := range r.leave {
 		if boot != 0 && boot != r.bootOf(i) {
-			return false
+			return 0
 		}
 	}
-	return true
+	return setOf(r.cfg.Replicas, func(i int) bool { return r.leave[i] == 0 })
 }
-
-// absent reports whether a cold start would now go without a replica. One that has come back votes.
-func (r *Replica) absent(i int) bool { return r.mayLeaveOut(i) && !r.inTouch(i) }
 
 // primaryBeat returns the latest beat of this view's primary, or nil if none has come.
 func (r *Replica) primaryBeat() *Beat {

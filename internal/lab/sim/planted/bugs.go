@@ -276,7 +276,7 @@ var bugs = append(clockBugs, []bug{
 	},
 	{
 		"a cold start goes ahead on a quorum", "internal/replica/vsr/election.go",
-		"need = r.cfg.Replicas - r.leftOut(e.invite)", "need = r.cfg.quorum()",
+		"need = r.cfg.Replicas - e.invite.leftOut(r.cfg.Replicas).Len()", "need = r.cfg.quorum()",
 	},
 	{
 		"a primary mends no hole above its commit point", "internal/replica/vsr/repair.go",
@@ -284,7 +284,7 @@ var bugs = append(clockBugs, []bug{
 	},
 	{
 		"a cold start goes without absent replicas unasked", "internal/replica/vsr/without.go",
-		"if r.leave[r.cfg.Index] == 0 || r.leave[absent] != 0 {", "if absent == r.cfg.Index || r.leave[absent] != 0 {",
+		"if r.leave[r.cfg.Index] == 0 {", "if false {",
 	},
 	{
 		"a superseded run's acknowledgement counts", "internal/replica/vsr/primary.go",

@@ -1,0 +1,95 @@
+package vsr
+
+// A cold start may go without some replicas: those that the newest log excuses (fence.go), or else those that an operator
+// names (without.go), but never some of each. Any one of the disks that vote may later have to speak for all, so:
+//
+//   - A voter saves which replicas the invitation names, since the opening that readmits them may never reach its disk.
+//     It then refuses to go without those on the word of a log that ends in an earlier view.
+//   - While a fence may stand, nobody votes before it has saved that: see votesUnsaved.
+
+// Recalls has, for each replica, the last view in which this one voted for a cold start that named it.
+type Recalls [MaxReplicas]View
+
+// note records a vote for an invitation.
+func (c *Recalls) note(m *Invite) {
+	for i, boot := range m.Boots {
+		if m.Cold && boot != 0 {
+			c[i] = m.View
+		}
+	}
+}
+
+// since returns the replicas that a cold start may have readmitted after a view.
+func (c *Recalls) since(v View) Set { return setOf(MaxReplicas, func(i int) bool { return c[i] > v }) }
+
+// An absence is whom a cold start would go without.
+type absence struct {
+	all     Set
+	excused bool // by the log, and so they do not count as bad disks
+}
+
+// absence returns whom a cold start would now go without. A replica that has come back votes,
+// unless it is excused and its disk could only hinder the start.
+func (r *Replica) absence() absence {
+	away := setOf(r.cfg.Replicas, func(i int) bool { return i != r.cfg.Index && !r.inTouch(i) })
+	unfit := setOf(r.cfg.Replicas, func(i int) bool { return i != r.cfg.Index && (!r.peers[i].Whole || r.peers[i].Stalled) })
+	excused := r.excuses()
+	if named := r.leftToOperator(); named&away != 0 && away&^excused != 0 {
+		return absence{all: named & away}
+	}
+	return absence{all: excused & (away | unfit), excused: true}
+}
+
+// excuses returns the replicas that the newest log in reach excuses, and that no replica in reach has since recalled.
+func (r *Replica) excuses() Set {
+	head, excused := r.log.head().Stamp(), r.log.head().Excused
+	for i := range r.cfg.Replicas {
+		if p := &r.peers[i]; r.live(i) && head.Before(p.Head) {
+			head, excused = p.Head, p.Excused
+		}
+	}
+	if head.View.Lineup() < r.cfg.Lineup {
+		return 0 // that entry speaks of other replicas
+	}
+	excused &^= r.meta.Recalled.since(head.View)
+	for i := range r.cfg.Replicas {
+		if r.live(i) {
+			excused &^= r.peers[i].Recalled.since(head.View)
+		}
+	}
+	return excused
+}
+
+// leftOut returns those of so many replicas of which the invitation names no run.
+func (m *Invite) leftOut(replicas int) Set {
+	return setOf(replicas, func(i int) bool { return m.Boots[i] == 0 })
+}
+
+// excused returns the replicas that a cold start leaves out on the word of the candidate's log.
+func (m *Invite) excused(replicas int) Set {
+	if m.ExcusedIn == 0 {
+		return 0
+	}
+	return m.leftOut(replicas)
+}
+
+// invitesAll reports whether an invitation names a run of every replica, but for those
+// that the operator has said are absent, or whose excuses this replica has no cause to doubt.
+func (r *Replica) invitesAll(m *Invite) bool {
+	allowed := r.leftToOperator()
+	if m.ExcusedIn != 0 {
+		allowed = ^r.meta.Recalled.since(m.ExcusedIn)
+	}
+	beyond := setOf(MaxReplicas, func(i int) bool { return i >= r.cfg.Replicas && m.Boots[i] != 0 })
+	return beyond == 0 && m.leftOut(r.cfg.Replicas)&^allowed == 0
+}
+
+// mayHoldFence reports whether a lineup has a fence in force at the entry of an op, or at any later one.
+func (t *tail) mayHoldFence(from Op, l Lineup) bool {
+	for op := max(from, t.base.Op); op <= t.head().Op; op++ {
+		if h := t.header(op); h.Fenced && h.View.Lineup() == l {
+			return true
+		}
+	}
+	return false
+}
