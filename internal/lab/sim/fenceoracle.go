@@ -10,16 +10,23 @@ type fenceHistory struct {
 	unsavedIn map[vsr.View]bool    // a replica voted for the view, and had not saved it
 	excusedIn map[vsr.View]vsr.Set // by any entry of the view
 	fences    map[vsr.Stamp]vsr.Set
-	admitted  map[uint64]vsr.Stamp // the first entry that named a run
+	admitted  map[uint64]vsr.Stamp      // the first entry that named a run
+	votedFor  map[*machine]*vsr.Recalls // since its disk was last bad
 
-	last     vsr.Header                // committed
-	recalled [vsr.MaxReplicas]vsr.View // the highest view in which an invitation or an entry has taken a replica back
+	last     vsr.Header                 // committed
+	recalled [vsr.MaxReplicas]vsr.Stamp // the last invitation or entry that would take a replica back
 }
 
 func newFenceHistory() fenceHistory {
 	return fenceHistory{
 		invites: map[vsr.View]*vsr.Invite{}, unsavedIn: map[vsr.View]bool{}, excusedIn: map[vsr.View]vsr.Set{},
-		fences: map[vsr.Stamp]vsr.Set{}, admitted: map[uint64]vsr.Stamp{},
+		fences: map[vsr.Stamp]vsr.Set{}, admitted: map[uint64]vsr.Stamp{}, votedFor: map[*machine]*vsr.Recalls{},
+	}
+}
+
+func (h *fenceHistory) recall(replica int, at vsr.Stamp) {
+	if h.recalled[replica].Before(at) {
+		h.recalled[replica] = at
 	}
 }
 
@@ -59,21 +66,23 @@ func (m *machine) checkColdVote(invite *vsr.Invite) {
 	if !invite.Cold {
 		return
 	}
-	if m.bad {
-		m.recalled = vsr.Recalls{}
+	if m.bad || h.votedFor[m] == nil {
+		h.votedFor[m] = new(vsr.Recalls)
 	}
+	recalled := h.votedFor[m]
 	for i := range m.size() {
 		switch {
 		case invite.Boots[i] != 0:
-			m.recalled[i], h.recalled[i] = invite.View, max(h.recalled[i], invite.View)
+			recalled[i] = invite.View
+			h.recall(i, vsr.Stamp{View: invite.View})
 			if m.savedRecalls[i] < invite.View {
 				w.failf("P9: replica %d voted in view %d, and has not saved that this takes replica %d back", m.index, invite.View, i)
 			}
 		case invite.ExcusedIn == 0:
 		case invite.ExcusedIn.Lineup() != m.lineupNumber():
 			w.failf("P9: view %d goes without replica %d on the word of another lineup", invite.View, i)
-		case m.recalled[i] > invite.ExcusedIn:
-			w.failf("P9: replica %d accepts an excuse of view %d for replica %d, which it took back in view %d", m.index, invite.ExcusedIn, i, m.recalled[i])
+		case recalled[i] > invite.ExcusedIn:
+			w.failf("P9: replica %d accepts an excuse of view %d for replica %d, which it took back in view %d", m.index, invite.ExcusedIn, i, recalled[i])
 		case !h.excusedIn[invite.ExcusedIn].Has(i) && w.oracle.lost == nil:
 			w.failf("P9: view %d goes without replica %d, which no entry of view %d excuses", invite.View, i, invite.ExcusedIn)
 		}
@@ -106,7 +115,8 @@ func (m *machine) checkExcuses(e *vsr.Entry, parent *origin) {
 		case run.Boot == 0:
 			h.fences[run.Since] |= 1 << i
 		case !named:
-			h.admitted[run.Boot], h.recalled[i] = run.Since, max(h.recalled[i], e.View+1)
+			h.admitted[run.Boot] = run.Since
+			h.recall(i, run.Since)
 		}
 		switch {
 		case !e.Excused.Has(i):

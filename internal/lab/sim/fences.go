@@ -41,10 +41,14 @@ func (w *World) lose(runsOn bool, site ...*machine) (back func()) {
 	}
 }
 
+func (w *World) lacksSite() bool {
+	return slices.ContainsFunc(w.machines, func(m *machine) bool { return m.lost })
+}
+
 // loseSitesOften aims restarts and old disks at the time of a fence, and at that of its end.
 func (w *World) loseSitesOften() {
 	w.self.after(w.upTo(w.plan.Length/3), func() {
-		if w.healed || slices.ContainsFunc(w.machines, func(m *machine) bool { return m.lost }) {
+		if w.healed || w.lacksSite() {
 			return
 		}
 		w.count("fence: site lost", 1)
@@ -64,7 +68,7 @@ func (w *World) loseSitesOften() {
 
 // loseAgain takes a site away soon after its return, while other disks go back to the time of its fence.
 func (w *World) loseAgain(site []*machine) {
-	if w.healed || w.chance(0.3) {
+	if w.healed || w.lacksSite() || w.chance(0.3) {
 		w.loseSitesOften()
 		return
 	}
@@ -98,7 +102,7 @@ func (w *World) restartOthers(site []*machine) {
 // lostSiteForGood loses a site among the other faults. Afterwards the group must commit if the site is excused. If it
 // commits, it must soon excuse the site, and must then resume through restarts and bad disks.
 func lostSiteForGood(w *World, _ *rand.Rand) (check func()) {
-	if w.resizes || len(w.moves) > 0 || slices.ContainsFunc(w.machines, func(m *machine) bool { return m.lost }) {
+	if w.resizes || len(w.moves) > 0 || w.lacksSite() {
 		return nil
 	}
 	site, back := w.loseSite()
@@ -138,10 +142,12 @@ func (w *World) othersCanWrite(site []*machine) bool {
 	})
 }
 
-// excuses reports whether the last committed entry excuses a site, and nothing has been proposed since its view began that would take the site back.
+// excuses reports whether the last committed entry excuses a site, and nothing has since been proposed that would take the site back.
 func (w *World) excuses(site []*machine) bool {
 	h := &w.oracle.fenceHistory
-	return !slices.ContainsFunc(site, func(m *machine) bool { return !h.last.Excused.Has(m.index) || h.recalled[m.index] > h.last.View })
+	return !slices.ContainsFunc(site, func(m *machine) bool {
+		return !h.last.Excused.Has(m.index) || h.last.Stamp().Before(h.recalled[m.index])
+	})
 }
 
 func (w *World) requireCommit(though string) {
@@ -164,8 +170,7 @@ func (w *World) commitsWithin(d time.Duration) (committed bool) {
 
 // fencing is what a machine has to do with fences.
 type fencing struct {
-	lost         bool        // it does not start, and no replica hears it or is heard by it
-	recalled     vsr.Recalls // by the votes that it has sent since its disk was last bad
+	lost         bool // it does not start, and no replica hears it or is heard by it
 	savedRecalls vsr.Recalls
 	// mayKeepDisk says that a cold start has rightly gone ahead beside its borrowed disk, since another such disk is an excused replica's.
 	mayKeepDisk bool
