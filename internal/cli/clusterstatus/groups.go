@@ -39,10 +39,11 @@ func joinStatuses(op *cli.Operator, groups []Report) groupsStatus {
 			}
 			all.hosts[index] = config.Host(addresses.Peer)
 		}
-		for _, warning := range s.Warnings {
+		for _, warning := range s.ownWarnings() {
 			all.Warnings = append(all.Warnings, fmt.Sprintf("group %d: %s", index, warning))
 		}
 	}
+	all.Warnings = append(all.Warnings, startAdvice(groups...)...)
 	if err := CheckAlike(primaries); err != nil {
 		all.Warnings = append(all.Warnings, err.Error())
 	}
@@ -80,7 +81,9 @@ func (s Report) troubles() string {
 		troubles = append(troubles, "its log is FULL")
 	}
 	for _, r := range s.Replicas {
-		if r.Status.Status != admin.Normal {
+		if r.Excused {
+			troubles = append(troubles, s.ReplicaName(r.Index)+" is "+r.Status.Status+" and fenced")
+		} else if r.Status.Status != admin.Normal {
 			troubles = append(troubles, s.ReplicaName(r.Index)+" is "+r.Status.Status)
 		} else if r.Trouble != "" {
 			troubles = append(troubles, s.ReplicaName(r.Index)+" is not in step")

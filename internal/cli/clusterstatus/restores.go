@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"corvale.example/harrowgate/internal/cli"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -60,31 +59,6 @@ func (s Report) SeenByEdges() (seen uint64, by string) {
 		}
 	}
 	return seen, by
-}
-
-// startWarnings tells of a cluster that could start without its absent replicas, and of
-// what replicas have found since such a start.
-func startWarnings(s Report) (warnings []string) {
-	var absent []int
-	cold := false
-	for _, r := range s.Replicas {
-		if r.Absent() || r.Opening {
-			absent = append(absent, r.Index)
-		}
-		cold = cold || r.Status.Status == admin.ColdStart
-		if r.SetAside > 0 {
-			warnings = append(warnings, fmt.Sprintf("%s gave up %d log entries that the cluster had started without, and saved them as data/given-up-*; "+
-				"none was acknowledged, unless more disks were old copies than the start assumed", s.ReplicaName(r.Index), r.SetAside))
-		}
-	}
-	if cold && len(absent) > 0 && s.CheckStartWithout(absent, 0, "") == nil {
-		list := cli.ShortName(s.OfGroup, absent[0])
-		for _, i := range absent[1:] {
-			list += "," + cli.ShortName(s.OfGroup, i)
-		}
-		warnings = append(warnings, fmt.Sprintf("if %s will not be ready soon, see \"harrowgate start --without %s --help\"", admin.ListReplicas(absent), list))
-	}
-	return warnings
 }
 
 // copyWarnings names each second process that a replica has shut out.

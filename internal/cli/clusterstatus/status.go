@@ -155,7 +155,7 @@ func Survey(ctx context.Context, op *cli.Operator) Report {
 	if s.unseen = mayServeUnseen(op, s); s.unseen {
 		s.Problem = "too few replicas answer at their present hosts, but the old machines of " + admin.ListReplicas(unjoined(op, s.Overview)) + " may be serving"
 	}
-	s.Warnings = cli.OrEmpty(slices.Concat(restoreWarnings(s), Warnings(op, s), replacedWarnings(op, s), s.unansweredWrites(nil), startWarnings(s), moveWarnings(s), resizeWarnings(s), copyWarnings(s)))
+	s.Warnings = cli.OrEmpty(slices.Concat(restoreWarnings(s), Warnings(op, s), replacedWarnings(op, s), s.unansweredWrites(nil), setAsideWarnings(s), startAdvice(s), moveWarnings(s), resizeWarnings(s), copyWarnings(s)))
 	return s
 }
 
@@ -236,6 +236,9 @@ func (s Report) write(w io.Writer) {
 	}
 	if s.Margin != nil {
 		fmt.Fprintf(w, "Margin: %s.\n", s.describeMargin())
+	}
+	if fences := s.describeFences(); fences != "" {
+		fmt.Fprintf(w, "Fenced: %s.\n", fences)
 	}
 	fmt.Fprintln(w)
 	s.writeReplicas(w)

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,8 +16,9 @@ import (
 	"corvale.example/harrowgate/internal/ops/admin"
 )
 
-// A shortStart is what "start" did.
+// A shortStart is what "start" did in one group.
 type shortStart struct {
+	cli.InGroup
 	Without []int  `json:"without"`
 	Assumed string `json:"assumed"`
 	Primary int    `json:"primary"`
@@ -29,9 +31,10 @@ func newStartCommand() *cobra.Command {
 		Short: "Start a cluster that waits for absent replicas, or doubts its disks",
 		Long: `Start a cluster that waits for absent replicas, or doubts its disks.
 
-After a power cut a cluster waits for every replica, since a disk may have been
-put back to an older copy. --without tells the running ones not to wait for
-replicas that are down, or are still opening their disks.
+After a power cut a cluster waits for every replica that it had not fenced, since
+a disk may have been put back to an older copy. --without tells the running ones
+not to wait for replicas that are down, or are still opening their disks. Name the
+fenced ones too. One command can name replicas of several groups.
 
 No acknowledged write is lost if the replicas that are absent, have an empty or
 damaged disk, or run on an older copy of their disk are at most 2 of 5 (1 of 3).
@@ -39,7 +42,7 @@ The command counts the first two kinds, and copies of files. Only you can rule o
 a disk that was rolled back as a whole.
 
 It holds only for the processes that are running now. An absent replica may come
-back later, with its data, and rejoins by itself.
+back later, with its data, and rejoins by itself. Count it as a bad disk until then.
 
 A group also stops if most of its data folders are copies, or an edge has seen a
 commit that they lack. --disks-are-current says that nothing was written after the
@@ -49,7 +52,7 @@ confirming them would let unread records be deleted, and old commands run again.
 		Example: "  harrowgate start --without 4 --dir grid\n  harrowgate start --without 1,4 --dir grid\n  harrowgate start --disks-are-current --dir grid",
 		Args:    cobra.NoArgs,
 	}
-	without := cmd.Flags().StringSlice("without", nil, "the `replicas` to start without, such as 4 or 1,4")
+	without := cmd.Flags().StringSlice("without", nil, "the `replicas` to start without, such as 4 or 1,4, or of several groups 0-4,1-2")
 	current := cmd.Flags().Bool("disks-are-current", false, "confirm that the replicas' disks have everything that was ever acknowledged")
 	return cli.OnCluster(cmd, func(ctx context.Context, op *cli.Operator, _ []string) error {
 		if len(*without) == 0 && *current {
@@ -57,20 +60,16 @@ confirming them would let unread records be deleted, and old commands run again.
 		} else if len(*without) == 0 {
 			return errors.New("name the absent replicas with --without, or give --disks-are-current; to run a node, see \"harrowgate replica\", \"edge\" or \"up\"")
 		}
-		var absent []int
+		absent := make([][]int, len(op.Groups))
 		for _, text := range *without {
-			before := op.Client
 			index, err := op.ReplicaIndex(text)
 			if err != nil {
 				return err
 			}
-			if len(absent) > 0 && op.Client != before {
-				return errors.New("each group starts by itself: run this once for each that waits")
-			}
-			absent = append(absent, index)
+			group := op.Client.Group.Index
+			absent[group] = slices.Compact(slices.Sorted(slices.Values(append(absent[group], index))))
 		}
-		slices.Sort(absent)
-		return startWithout(ctx, op, slices.Compact(absent), *current)
+		return startWithout(ctx, op, absent, *current)
 	})
 }
 
@@ -124,32 +123,65 @@ func awaitOpened(ctx context.Context, op *cli.Operator) clusterstatus.Report {
 	}
 }
 
-func startWithout(ctx context.Context, op *cli.Operator, absent []int, current bool) error {
+// startWithout starts each group of which some replicas are named as absent. One that refuses holds up no other.
+// A group that runs is no error if another has been started, so the command can be repeated for the rest.
+func startWithout(ctx context.Context, op *cli.Operator, absent [][]int, current bool) error {
+	running := make([]error, len(absent))
+	starts, err := cli.EachGroup(op, func(op *cli.Operator) (*shortStart, error) {
+		group := op.Client.Group.Index
+		if absent[group] == nil {
+			return nil, nil //nolint:nilnil // it is left alone
+		}
+		done, err := startGroupWithout(ctx, op, absent[group], current)
+		if errors.Is(err, admin.ErrRunning) {
+			running[group], err = err, nil
+		}
+		return done, err
+	})
+	if starts = slices.DeleteFunc(starts, func(s *shortStart) bool { return s == nil }); len(starts) == 0 {
+		return cmp.Or(err, cmp.Or(running...))
+	}
+	var result any = starts[0]
+	if named := slices.DeleteFunc(absent, func(a []int) bool { return a == nil }); len(named) > 1 {
+		result = map[string]any{"groups": starts}
+	}
+	return errors.Join(err, op.Print(result, func(w io.Writer) {
+		for _, done := range starts {
+			done.write(w)
+		}
+		fmt.Fprintln(w, "Start the absent replicas when you can, or give them new machines with \"harrowgate replace\". Each counts as a bad disk until it has rejoined.")
+	}))
+}
+
+func (s *shortStart) write(w io.Writer) {
+	if s.Group != nil {
+		fmt.Fprintf(w, "Group %d: ", *s.Group)
+	}
+	fmt.Fprintf(w, "Started without %s. Replica %d is the primary, in view %d.\n", admin.ListReplicas(s.Without), s.Primary, s.View)
+	fmt.Fprintf(w, "This assumes that %s.\n", s.Assumed)
+}
+
+func startGroupWithout(ctx context.Context, op *cli.Operator, absent []int, current bool) (*shortStart, error) {
 	status := clusterstatus.Survey(ctx, op)
 	seen, by := status.SeenByEdges()
 	if err := status.CheckStartWithout(absent, seen, by); err != nil {
-		return err
+		return nil, err
 	}
 	if doubt := status.DoubtsDisks(); doubt != "" && !current {
-		return fmt.Errorf("%s. If they are current, add --disks-are-current. If not, go back in time with \"harrowgate salvage\"", doubt)
+		return nil, fmt.Errorf("%s. If they are current, add --disks-are-current. If not, go back in time with \"harrowgate salvage\"", doubt)
 	} else if doubt != "" {
 		if err := op.Client.ConfirmDisks(ctx, status.Overview); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	if err := op.Client.StartWithout(ctx, status.Overview, absent, op.Timeout/2); err != nil {
-		return err
+		return nil, err
 	}
 	primary, err := op.Client.Primary(ctx)
 	if err != nil {
-		return fmt.Errorf("the replicas have leave to start, and will when they can: %w", err)
+		return nil, fmt.Errorf("the replicas have leave to start, and will when they can: %w", err)
 	}
-	done := shortStart{Without: absent, Assumed: assumption(status.Overview), Primary: primary.Index, View: primary.View}
-	return op.Print(done, func(w io.Writer) {
-		fmt.Fprintf(w, "Started without %s. Replica %d is the primary, in view %d.\n", admin.ListReplicas(absent), done.Primary, done.View)
-		fmt.Fprintf(w, "This assumes that %s.\n", done.Assumed)
-		fmt.Fprintln(w, "Start the absent replicas when you can, or give them new machines with \"harrowgate replace\".")
-	})
+	return &shortStart{InGroup: op.InGroup(), Without: absent, Assumed: assumption(status.Overview), Primary: primary.Index, View: primary.View}, nil
 }
 
 // assumption says what the operator has vouched for.

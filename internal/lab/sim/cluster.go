@@ -59,6 +59,7 @@ func (w *World) addOtherGroups() {
 		w.logf("plan of group %d %+v", index, p)
 		g := w.addGroup(p)
 		g.self.after(300*ms, g.misbehave)
+		g.loseSitesOften()
 	}
 	w.cluster.link()
 	w.self.after(300*ms, w.cluster.misbehave)

@@ -13,20 +13,14 @@ type fenceHistory struct {
 	admitted  map[uint64]vsr.Stamp      // the first entry that named a run
 	votedFor  map[*machine]*vsr.Recalls // since its disk was last bad
 
-	last     vsr.Header                 // committed
-	recalled [vsr.MaxReplicas]vsr.Stamp // the last invitation or entry that would take a replica back
+	last         vsr.Header                 // committed
+	admittedLast [vsr.MaxReplicas]vsr.Stamp // committed or not
 }
 
 func newFenceHistory() fenceHistory {
 	return fenceHistory{
 		invites: map[vsr.View]*vsr.Invite{}, unsavedIn: map[vsr.View]bool{}, excusedIn: map[vsr.View]vsr.Set{},
 		fences: map[vsr.Stamp]vsr.Set{}, admitted: map[uint64]vsr.Stamp{}, votedFor: map[*machine]*vsr.Recalls{},
-	}
-}
-
-func (h *fenceHistory) recall(replica int, at vsr.Stamp) {
-	if h.recalled[replica].Before(at) {
-		h.recalled[replica] = at
 	}
 }
 
@@ -74,7 +68,6 @@ func (m *machine) checkColdVote(invite *vsr.Invite) {
 		switch {
 		case invite.Boots[i] != 0:
 			recalled[i] = invite.View
-			h.recall(i, vsr.Stamp{View: invite.View})
 			if m.savedRecalls[i] < invite.View {
 				w.failf("P9: replica %d voted in view %d, and has not saved that this takes replica %d back", m.index, invite.View, i)
 			}
@@ -116,7 +109,9 @@ func (m *machine) checkExcuses(e *vsr.Entry, parent *origin) {
 			h.fences[run.Since] |= 1 << i
 		case !named:
 			h.admitted[run.Boot] = run.Since
-			h.recall(i, run.Since)
+			if h.admittedLast[i].Before(run.Since) {
+				h.admittedLast[i] = run.Since
+			}
 		}
 		switch {
 		case !e.Excused.Has(i):

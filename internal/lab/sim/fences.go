@@ -47,7 +47,10 @@ func (w *World) lacksSite() bool {
 
 // loseSitesOften aims restarts and old disks at the time of a fence, and at that of its end.
 func (w *World) loseSitesOften() {
-	w.self.after(w.upTo(w.plan.Length/3), func() {
+	if w.plan.VSR.FenceAfter == 0 {
+		return
+	}
+	w.self.after(300*ms+w.upTo(w.plan.Length/3), func() {
 		if w.healed || w.lacksSite() {
 			return
 		}
@@ -142,11 +145,12 @@ func (w *World) othersCanWrite(site []*machine) bool {
 	})
 }
 
-// excuses reports whether the last committed entry excuses a site, and nothing has since been proposed that would take the site back.
+// excuses reports whether the last committed entry excuses a site, no later one has admitted it, and no other replica has since voted to.
 func (w *World) excuses(site []*machine) bool {
 	h := &w.oracle.fenceHistory
-	return !slices.ContainsFunc(site, func(m *machine) bool {
-		return !h.last.Excused.Has(m.index) || h.last.Stamp().Before(h.recalled[m.index])
+	return !slices.ContainsFunc(site, func(lost *machine) bool {
+		recalled := slices.ContainsFunc(w.machines, func(m *machine) bool { return !m.lost && m.savedRecalls[lost.index] > h.last.View })
+		return recalled || !h.last.Excused.Has(lost.index) || h.last.Stamp().Before(h.admittedLast[lost.index])
 	})
 }
 

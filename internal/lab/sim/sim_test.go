@@ -34,6 +34,7 @@ func TestSeeds(t *testing.T) {
 	}
 	rare := []string{
 		"cold start", "leave to start without a replica", "candidacy lost", "primary resigned", "handover", "rejoin", "log truncated", "wrong size refused",
+		"fence: made", "fence: lifted", "fence: cold start on an excuse", "fence: bad disk in a start on an excuse", "enduring: resumed beside a lost site",
 		"primary gave way", "late entry asked for", "entry sent through another backup",
 		"checkpoint transferred", "checkpoint postponed", "hole repaired", "damage repaired", "two bad disks at once", "read errors on every replica", "retention moved the floor",
 		"batch answered without the log", "edge: batch resubmitted", "edge: registration queued",

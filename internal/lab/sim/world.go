@@ -105,7 +105,6 @@ func (w *World) play(seed uint64, with features) Result {
 	}
 	if with.fences {
 		w.plan.hastenFences(r)
-		w.loseSitesOften()
 	}
 	if with.split {
 		return w.playSplits(seed, with)
@@ -166,6 +165,7 @@ func (w *World) play(seed uint64, with features) Result {
 			w.self.after(w.upTo(w.plan.Length), w.lendCredential)
 		}
 		w.self.after(300*ms, w.misbehave)
+		w.loseSitesOften()
 		w.runFaults(seed)
 		w.finish()
 		w.finishGrowth()

@@ -54,7 +54,18 @@ func summarize(replicas []Replica) Overview {
 			}
 		}
 	}
+	if o.Primary == nil {
+		o.noteExcuses()
+	}
 	return o
+}
+
+// noteExcuses marks the replicas that all who answer take to be excused.
+func (o Overview) noteExcuses() {
+	witnesses := slices.DeleteFunc(slices.Clone(o.Replicas), func(r Replica) bool { return len(r.Standings) != len(o.Replicas) })
+	for i := range o.Replicas {
+		o.Replicas[i].Excused = len(witnesses) > 0 && !slices.ContainsFunc(witnesses, func(r Replica) bool { return !r.Standings[i].Excused })
+	}
 }
 
 func (o Overview) majority() int { return len(o.Replicas)/2 + 1 }

@@ -26,6 +26,10 @@ type Standing struct {
 	Starved bool `json:"starved,omitempty"`
 	// LatelySlow says that it has been starved, stalled or behind in the last 30 s, and so leads only after the others.
 	LatelySlow bool `json:"lately_slow,omitempty"`
+	// Excused says that the group has fenced it, so that a cold start need not wait for it.
+	Excused bool `json:"excused,omitempty"`
+	// AwayMS is for how long the group has worked while nobody heard it, since the replica that answers started.
+	AwayMS int64 `json:"away_ms,omitempty"`
 }
 
 // A Shortage says that writes queue because the cluster carries less than it is offered.
@@ -84,6 +88,8 @@ func marginMetrics(s Status) (metrics []telemetry.Metric) {
 	for i, standing := range s.Standings {
 		for _, m := range []telemetry.Metric{
 			telemetry.Flag("peer_in_step", "Whether a replica counts towards the margin.", standing.Trouble == ""),
+			telemetry.Flag("peer_excused", "Whether a replica is fenced, so that a cold start need not wait for it.", standing.Excused),
+			telemetry.Gauge("peer_away_seconds", "For how long the group has worked while nobody heard a replica.", float64(standing.AwayMS)/1000),
 			telemetry.Gauge("peer_lag_seconds", "Age of the oldest committed entry that a replica has yet to sync and apply.", float64(standing.LagMS)/1000),
 		} {
 			m.Labels = map[string]string{"replica": strconv.Itoa(i)}
@@ -96,6 +102,7 @@ func marginMetrics(s Status) (metrics []telemetry.Metric) {
 		metrics = append(metrics, m)
 	}
 	return append(metrics,
+		telemetry.Counter("fences_total", "Replicas that it has fenced as the primary.", s.Counters.Fences),
 		telemetry.Counter("late_entries_total", "Requests for entries that were late.", s.Counters.LateEntries),
 		telemetry.Counter("detours_total", "Times that the primary had one backup pass an entry to another.", s.Counters.Detours),
 		telemetry.Counter("outlines_total", "Entries that the backup put together from the edges' copies.", s.Counters.Outlines),

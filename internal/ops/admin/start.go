@@ -41,6 +41,9 @@ func (s *server) start(ctx context.Context, c call[startRequest]) (none struct{}
 // Absent reports whether the replica does not answer. A new machine that has yet to take over is not the replica.
 func (r Replica) Absent() bool { return r.Error != "" || r.Arriving }
 
+// ErrRunning refuses to start a group that has a primary.
+var ErrRunning = errors.New("the cluster is running")
+
 // CheckStartWithout says why a cluster in this state must not start without some replicas.
 // Seen is the highest commit number that anyone else is known to have seen, and by is who that is.
 func (o Overview) CheckStartWithout(absent []int, seen uint64, by string) error {
@@ -48,7 +51,7 @@ func (o Overview) CheckStartWithout(absent []int, seen uint64, by string) error 
 		return err // replicas that refuse the operator are not dead
 	}
 	if o.Primary != nil {
-		return fmt.Errorf("the cluster is running: replica %d is its primary", *o.Primary)
+		return fmt.Errorf("%w: replica %d is its primary", ErrRunning, *o.Primary)
 	}
 	if err := o.checkPresent(absent); err != nil {
 		return err

@@ -11,7 +11,7 @@ const (
 	Normal      = "normal" // serving
 	ViewChange  = "view_change"
 	Recovering  = "recovering" // started, and not yet rejoined
-	ColdStart   = "cold_start" // no view can form without every replica
+	ColdStart   = "cold_start" // no view can form without every replica that is not excused
 	PutBack     = "put_back"   // stopped, because the group may have been put back to old disks
 	Unreachable = "unreachable"
 )
@@ -242,6 +242,7 @@ type Counters struct {
 	// Outlines are the entries that it put together from edges' copies, and WrongCopies those that then differed from the primary's.
 	Outlines    uint64 `json:"outlines"`
 	WrongCopies uint64 `json:"wrong_copies"`
+	Fences      uint64 `json:"fences"`                // replicas that it has fenced as the primary
 	GaveWay     uint64 `json:"gave_way"`              // times that it began to hand over unasked
 	YieldedMS   uint64 `json:"background_yielded_ms"` // for which its catching up and old reads waited for commits
 	BulkHeldMS  uint64 `json:"bulk_held_ms"`          // always 0, since no write waits for a backup outside the quorum

@@ -28,7 +28,7 @@ type Replica interface {
 	// IsShutOut reports whether a replica's certificates from before a time are refused.
 	IsShutOut(replica int, since uint64) bool
 	// CheckOthers fails unless this is the primary, and all replicas but one are in step. If that one is out
-	// of step itself, so may a minority be whose movers are ready too: they would wait for each other.
+	// of step itself, so may a minority be that is excused, or whose movers are ready too: they would wait for each other.
 	CheckOthers(ctx context.Context, but int, ready []int) error
 	// CheckMove fails if a move was called off, or would not leave the group with that replica at this address.
 	CheckMove(ctx context.Context, replica int, since uint64, address string) error

@@ -117,14 +117,15 @@ func (h host) CheckOthers(ctx context.Context, but int, ready []int) error {
 	troubled := 0
 	for i, standing := range status.Standings {
 		var checking bool
-		if h.enter(func() { checking = h.node.StillChecking(i) }); checking && i != but {
+		if h.enter(func() { checking = h.node.StillChecking(i) }); checking && i != but && !standing.Excused {
 			return fmt.Errorf("replica %d has yet to check its older log", i)
 		}
 		if standing.Trouble == "" {
 			continue
 		}
 		troubled++
-		alike := status.Standings[but].Trouble != "" && slices.Contains(ready, i)
+		// Moving a replica that is out of step costs no margin, and an excused one may never come back.
+		alike := status.Standings[but].Trouble != "" && (standing.Excused || slices.Contains(ready, i))
 		if i != but && !alike || troubled > len(status.Standings)/2 {
 			return fmt.Errorf("replica %d must be in step first, and %s", i, standing.Describe())
 		}

@@ -56,7 +56,7 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 			Entries: node.Work.Entries, BatchesShed: node.Work.Shed, MessagesDropped: b.dropped.Load(),
 			ReadErrors: b.store.ReadErrors(), Repairs: node.Repairs, Transfers: node.Transfers, KeptCopied: node.Work.KeptCopied,
 			LateEntries: node.Resends, Detours: node.Detours, GaveWay: node.Health.GaveWay,
-			Outlines: node.Outlines, WrongCopies: node.WrongCopies,
+			Outlines: node.Outlines, WrongCopies: node.WrongCopies, Fences: node.Fences,
 			YieldedMS: uint64(node.Health.Yielded.Milliseconds()),
 		},
 	}
@@ -82,8 +82,9 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 	if short := node.Health.Shortage; short != nil {
 		s.Shortage = &admin.Shortage{Of: short.Of, SinceMS: short.Since.Milliseconds(), WaitMS: short.Wait.Milliseconds()}
 	}
-	for _, own := range node.Health.Verdicts {
+	for i, own := range node.Health.Verdicts {
 		standing := admin.Standing{LagMS: own.Lag.Milliseconds(), Trouble: own.Trouble, Degraded: own.Degraded, NoRoom: own.NoRoom, DiskFull: own.Full, Starved: own.Starved, LatelySlow: own.Ailed}
+		standing.Excused, standing.AwayMS = node.Excused.Has(i), node.Peers[i].Away.Milliseconds()
 		if own.Degraded && own.CatchUp >= 0 {
 			standing.CatchUpMS = new(own.CatchUp.Milliseconds())
 		}
