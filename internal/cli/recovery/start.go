@@ -42,7 +42,8 @@ The command counts the first two kinds, and copies of files. Only you can rule o
 a disk that was rolled back as a whole.
 
 It holds only for the processes that are running now. An absent replica may come
-back later, with its data, and rejoins by itself. Count it as a bad disk until then.
+back later, with its data, and rejoins by itself.
+If the group had fenced any replica, count the absent as bad disks until then.
 
 A group also stops if most of its data folders are copies, or an edge has seen a
 commit that they lack. --disks-are-current says that nothing was written after the
@@ -149,7 +150,8 @@ func startWithout(ctx context.Context, op *cli.Operator, absent [][]int, current
 		for _, done := range starts {
 			done.write(w)
 		}
-		fmt.Fprintln(w, "Start the absent replicas when you can, or give them new machines with \"harrowgate replace\". Each counts as a bad disk until it has rejoined.")
+		fmt.Fprintln(w, "Start the absent replicas when you can, or give them new machines with \"harrowgate replace\".")
+		fmt.Fprintln(w, "If their group had fenced any replica, count them as bad disks until they have rejoined.")
 	}))
 }
 

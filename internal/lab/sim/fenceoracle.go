@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"corvale.example/harrowgate/internal/proto/rule"
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -86,6 +88,9 @@ func (m *machine) checkColdVote(invite *vsr.Invite) {
 func (m *machine) checkExcuses(e *vsr.Entry, parent *origin) {
 	w, h := m.w, &m.w.oracle.fenceHistory
 	h.excusedIn[e.View] |= e.Excused
+	if !wire.Format(e.Format).Has(rule.Fences) && (e.Fenced || e.Excused != 0) {
+		w.failf("op %d of view %d has a fence, which release 0.6.0 could not read", e.Op, e.View)
+	}
 	if e.Kind != vsr.KindRoster {
 		if parent != nil && parent.View == e.View && (e.Excused != parent.Excused || parent.Fenced && !e.Fenced) {
 			w.failf("P9: op %d of view %d has no roster, and changes who is fenced or excused", e.Op, e.View)
