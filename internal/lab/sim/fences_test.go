@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -144,17 +145,21 @@ func TestAFencedRunRejoinsUnderANewBootID(t *testing.T) {
 		cutPower(cast[2:])
 		w.runFor(200 * ms)
 		run, back := late.node.Status().Run, w.fence(true, late)
-		w.network.intercept = nil
 		back()
+		w.runFor(100 * ms)
+		w.network.intercept = nil
 		w.settle()
 		w.expect(late.node.Status().Run != run, "it had a new boot id")
 	})
 }
 
-func TestAMemberThatFindsItsFenceInTheLogRejoins(t *testing.T) {
+func TestAFencedMemberThatHearsItsPrimaryRejoinsOnceItIsHeard(t *testing.T) {
 	t.Parallel()
 	fenceScript(t, 3, func(w *World, cast []*machine) {
-		w.network.intercept = func(from, _ int, _ vsr.Message) bool { return from == cast[2].index }
+		w.network.intercept = func(from, _ int, m vsr.Message) bool {
+			_, beats := m.(*vsr.Beat)
+			return beats && from == cast[2].index
+		}
 		w.until("it had left", func() bool { return !cast[2].node.Status().Member })
 		w.network.intercept = nil
 		w.settle()
@@ -266,8 +271,10 @@ func TestExcusedReplicasEmptyDisksHoldUpNoStart(t *testing.T) {
 		each(cast, func(m *machine) { m.crash(true) })()
 		each(cast[2:], func(m *machine) { m.restartOn(w.emptyDisk) })()
 		back()
-		w.runFor(100 * ms)
+		w.network.intercept = func(_, _ int, m vsr.Message) bool { _, invites := m.(*vsr.Invite); return invites }
 		each(cast, (*machine).start)()
+		w.runFor(time.Second) // by when all five are in touch
+		w.network.intercept = nil
 		w.put()
 	})
 }
@@ -318,12 +325,31 @@ func TestOnlyReplicasThatAWorkingGroupMissesAreFenced(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := fenceScript(t, 5, fault)
-			if n := w.Paths["fence: made"]; n > 0 {
-				t.Errorf("%d fences were made", n)
-			}
+			fenceScript(t, 5, func(w *World, cast []*machine) {
+				fault(w, cast)
+				w.expect(w.Paths["fence: made"] == 0, "nobody was fenced")
+			})
 		})
 	}
+}
+
+// Release 0.6.0 could not read an excuse, and would not save whom its votes take back.
+func TestFencesWaitForFormat7(t *testing.T) {
+	t.Parallel()
+	p := planOf(5)
+	p.VSR.FenceAfter, p.UpgradeBy = storyFence, time.Hour
+	script(t, p, func(w *World, cast []*machine) {
+		back := w.lose(false, cast[3:]...)
+		w.runFor(10 * storyFence)
+		w.expect(w.Paths["fence: made"] == 0, "nobody was fenced")
+		back()
+		for _, m := range cast {
+			m.format = wire.LatestFormat
+		}
+		cutPower(cast)
+		w.until("the format had risen", func() bool { return w.oracle.reference.Format() == wire.Format7 })
+		w.fence(false, cast[3:]...)()
+	})
 }
 
 // The old machine was fenced before it was shut out, so it has missed both.
