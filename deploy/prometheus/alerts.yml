@@ -87,6 +87,13 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} gives read errors. Its peers mend what they hide, but replace it if they go on."
           runbook: Dead disk or machine
+      - alert: HarrowgateReplicaFenced
+        expr: max without (instance) (harrowgate_peer_excused and on(instance) harrowgate_replica_primary == 1) == 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "No other replica hears replica {{ $labels.replica }}, so it is fenced, and cannot stand in for one that fails."
+          runbook: Lost site
       - alert: HarrowgateNodeDown
         expr: up{job=~"harrowgate-.+"} == 0 or harrowgate_healthy == 0
         for: 2m

@@ -30,6 +30,16 @@ tests:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 4m
         exp_samples: [{labels: '{alertname="HarrowgateDiskReadErrors", instance="r0"}', value: 1}]
+  - name: a replica that Prometheus reaches is fenced, and takes another to be
+    interval: 10s
+    input_series: [*up0, *up1, *up2, *normal0, *normal1, *normal2, *primary, *edge, *ready,
+      {series: 'harrowgate_peer_excused{instance="r0", replica="1"}', values: 0x30},
+      {series: 'harrowgate_peer_excused{instance="r0", replica="2"}', values: 1x30},
+      {series: 'harrowgate_peer_excused{instance="r2", replica="1"}', values: 1x30}]
+    promql_expr_test:
+      - expr: count by (alertname, replica) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: [{labels: '{alertname="HarrowgateReplicaFenced", replica="2"}', value: 1}]
   - name: every edge is down
     interval: 10s
     input_series: [*up0, *up1, *up2, *normal0, *normal1, *normal2, *primary, {series: 'up{job="harrowgate-edge", instance="e0"}', values: 0x30}]

@@ -1,5 +1,5 @@
 /*
- * Fences, for rejoin.pml. They are designed, and not yet in package vsr: journal/fences-and-unsaved-votes.md has the rules.
+ * Fences, for rejoin.pml. They are in vsr/fence.go and vsr/absence.go, and docs/internals/replication.md has the rules.
  *
  * A primary fences a replica by logging a roster that names no run of it. Once that is committed, later entries excuse
  * the replica, and a cold start need not wait for it. Only the last replica is ever fenced here.
@@ -36,6 +36,9 @@ bool invitedFenced[CANDIDACIES]; /* by the candidate's log, a fence may still st
 inline inheritExcuse(r) { excused = excused | (excused >> head[r] & 1) << made }
 
 inline endExcuse(r) { excused = (r == LAST && !fencedIn(made) -> excused & ~bitOf(made) : excused) }
+
+/* A cold opening carries over only the excuse that its start has used. */
+inline keepUsedExcuse() { excused = (invitedExcuse[c] == 0 -> excused & ~bitOf(made) : excused) }
 
 inline recall(r) {
 	recalled[r] = (r != LAST && invitedCold[c] && invitedRun[c * N + LAST] != 0 && MISTAKE != FORGET_THE_RECALL -> view[r] : recalled[r])

@@ -366,6 +366,7 @@ inline openView() {
 	:: invitedCold[c] ->
 		cold = cold | bitOf(made);
 		for (k : 0 .. N - 1) { admit(k, invitedRun[c * N + k]) };
+		withFences(keepUsedExcuse());
 		join(i)
 	:: else
 	fi
