@@ -81,11 +81,12 @@ func (s Report) troubles() string {
 		troubles = append(troubles, "its log is FULL")
 	}
 	for _, r := range s.Replicas {
-		if r.Excused {
+		switch {
+		case r.Excused:
 			troubles = append(troubles, s.ReplicaName(r.Index)+" is "+r.Status.Status+" and fenced")
-		} else if r.Status.Status != admin.Normal {
+		case r.Status.Status != admin.Normal:
 			troubles = append(troubles, s.ReplicaName(r.Index)+" is "+r.Status.Status)
-		} else if r.Trouble != "" {
+		case r.Trouble != "":
 			troubles = append(troubles, s.ReplicaName(r.Index)+" is not in step")
 		}
 	}

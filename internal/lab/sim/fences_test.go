@@ -305,7 +305,7 @@ func TestOnlyReplicasThatAWorkingGroupMissesAreFenced(t *testing.T) {
 			w.until("a primary was elected", func() bool { return w.primary() != nil })
 			w.runFor(100 * ms)
 		},
-		"those that only the primary's site misses": func(w *World, cast []*machine) {
+		"those that only the primary's site misses": func(w *World, _ []*machine) {
 			w.network.intercept = func(from, to int, _ vsr.Message) bool {
 				primary := w.primary()
 				return primary != nil && to == primary.index && (from == (to+1)%5 || from == (to+2)%5)

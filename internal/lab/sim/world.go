@@ -100,12 +100,7 @@ func runWith(seed uint64, trace io.Writer, with features) Result {
 // play runs the world's plan to its end.
 func (w *World) play(seed uint64, with features) Result {
 	r := w.rand
-	if with.postponing {
-		w.plan.postponeCheckpoints()
-	}
-	if with.fences {
-		w.plan.hastenFences(r)
-	}
+	w.plan.shortenTimes(with, r)
 	if with.split {
 		return w.playSplits(seed, with)
 	}
@@ -172,6 +167,16 @@ func (w *World) play(seed uint64, with features) Result {
 		w.restoreAll()
 	})
 	return w.Result
+}
+
+// shortenTimes brings within a run what takes too long by default.
+func (p *plan) shortenTimes(with features, r *rand.Rand) {
+	if with.postponing {
+		p.postponeCheckpoints()
+	}
+	if with.fences {
+		p.hastenFences(r)
+	}
 }
 
 func newWorld(r *rand.Rand, p plan, trace io.Writer) *World {
