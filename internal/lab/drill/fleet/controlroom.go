@@ -42,6 +42,7 @@ type controlRoom struct {
 }
 
 type order struct {
+	began     time.Time
 	expires   time.Time
 	cancelled bool // that has been asked for
 	ended     bool // and has succeeded
@@ -75,7 +76,7 @@ func (c *controlRoom) start(ctx context.Context) {
 			if link.Sleep(ctx, scenario.Seconds(at)-c.shard.now()) != nil {
 				return
 			}
-			id, o := client.NewCommandID(), &order{expires: time.Now().Add(scenario.Seconds(c.spec.Life)), seen: make([]audit.Sighting, len(c.names))}
+			id, o := client.NewCommandID(), &order{began: time.Now(), expires: time.Now().Add(scenario.Seconds(c.spec.Life)), seen: make([]audit.Sighting, len(c.names))}
 			c.mu.Lock()
 			c.orders[id] = o
 			for i, now := 0, c.shard.now(); i < len(o.seen); i++ {
@@ -158,6 +159,7 @@ func (c *controlRoom) heard(gateway int, payload []byte, commit uint64, notBefor
 	seen := &o.seen[gateway]
 	if seen.Commit == 0 && lag >= 0 {
 		c.result.Lag.Add(lag)
+		c.result.Reach.Add(time.Since(o.began))
 	}
 	seen.Twice, seen.Late = seen.Twice || seen.Commit != 0 && seen.Commit != commit, seen.Late || notBefore.After(o.expires)
 	seen.Commit = commit

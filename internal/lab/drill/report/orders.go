@@ -13,6 +13,7 @@ type Orders struct {
 	Commands int            `json:"commands"` // each shard sends its own
 	Fates    map[string]int `json:"fates"`
 	Lag      Quantiles      `json:"lag"`
+	Reach    Quantiles      `json:"reach"`
 	Send     Quantiles      `json:"send"`
 	Cancel   Quantiles      `json:"cancel"`
 }
@@ -28,10 +29,11 @@ func mergeOrders(set *record.Set) map[string]Orders {
 				sum.Fates[fate] += count
 			}
 			sum.Lag.Merge(&part.Lag)
+			sum.Reach.Merge(&part.Reach)
 			sum.Send.Merge(&part.Send)
 			sum.Cancel.Merge(&part.Cancel)
 		}
-		all[o.Name] = Orders{sum.Commands, sum.Fates, quantiles(&sum.Lag), quantiles(&sum.Send), quantiles(&sum.Cancel)}
+		all[o.Name] = Orders{sum.Commands, sum.Fates, quantiles(&sum.Lag), quantiles(&sum.Reach), quantiles(&sum.Send), quantiles(&sum.Cancel)}
 	}
 	return all
 }
@@ -39,7 +41,8 @@ func mergeOrders(set *record.Set) map[string]Orders {
 func (r *Report) orderFacts() (facts []Fact) {
 	for _, name := range slices.Sorted(maps.Keys(r.Orders)) {
 		o := r.Orders[name]
-		text := fmt.Sprintf("%s: %s commands, sent within %v; lag p50 %v, p99 %v, worst %v", name, number(o.Commands), o.Send.Max, o.Lag.P50, o.Lag.P99, o.Lag.Max)
+		text := fmt.Sprintf("%s: %s commands, sent within %v; lag p50 %v, p99 %v, worst %v; from the send p50 %v, p99 %v, worst %v",
+			name, number(o.Commands), o.Send.Max, o.Lag.P50, o.Lag.P99, o.Lag.Max, o.Reach.P50, o.Reach.P99, o.Reach.Max)
 		for _, fate := range slices.Sorted(maps.Keys(o.Fates)) {
 			text += fmt.Sprintf("; %s %s", number(o.Fates[fate]), fate)
 		}
