@@ -51,6 +51,7 @@ type commands struct {
 	spare                            spares[command]
 	visits                           visits
 
+	parts        partGate
 	queue        queue
 	booked       time.Duration // the latest time at which a request was told to return
 	bookingSince time.Duration // since when that has been in the future

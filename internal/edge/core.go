@@ -9,7 +9,7 @@
 // A door (door.go) makes a Request of what a client sent, and gives it to
 // Receive. A request for the log then passes these stages, one file each:
 //
-//	retries.go -> shed.go -> throttle.go -> order.go -> admission.go -> queue.go -> uplink
+//	retries.go -> shed.go -> throttle.go -> putoff.go -> order.go -> admission.go -> queue.go -> uplink
 //
 // Its answer comes back through answers.go, to the Asker that the door named.
 //
@@ -226,7 +226,11 @@ func (c *Core) accept(now time.Duration, conn *Conn, r *Request, asker Asker) Ou
 	c.commands.trim(conn, r)
 	r.class = c.commands.queue.cohorts.classify(now, r)
 	if wait := c.commands.shed(now, conn, r); wait > 0 {
-		c.stats.Overloaded++
+		if c.commands.parts.putsOff(conn, r) {
+			c.stats.PutOff++
+		} else {
+			c.stats.Overloaded++
+		}
 		c.sequencer.dropAfter(conn, &r.summary)
 		c.commands.retryLater(now, conn, asker, &r.summary, wait-overloadHint+c.jitter.around(overloadHint))
 		return Outcome{Pause: cred.account.chargeChatter(now), Backlog: true}
@@ -241,12 +245,18 @@ func (c *Core) accept(now time.Duration, conn *Conn, r *Request, asker Asker) Ou
 		}
 		return Outcome{Pause: commandCost, Backlog: true}
 	}
-	c.sequencer.take(now, c.commands.accept(conn, r, asker))
+	if cmd := c.commands.accept(conn, r, asker); cmd.bulk {
+		c.takePart(now, cmd)
+	} else {
+		c.sequencer.take(now, cmd)
+	}
 	return Outcome{Rest: c.commands.pause(&cred.flow), Backlog: cred.pendingBytes > turnBytes}
 }
 
 // HasWork reports whether a request awaits its answer or its turn. Otherwise Tick may come a few times less often.
-func (c *Core) HasWork() bool { return c.Uplink.PendingBytes() > 0 || c.commands.waitingBytes > 0 }
+func (c *Core) HasWork() bool {
+	return c.Uplink.PendingBytes() > 0 || c.commands.waitingBytes > 0 || c.commands.parts.heldBytes > 0
+}
 
 // Tick releases early arrivals whose predecessors never came, tells waiting
 // registrations that they still wait, and reaps silent connections.

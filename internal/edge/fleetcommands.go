@@ -33,6 +33,7 @@ func (r *Request) parseFleet(id *Identity) error {
 		return err
 	}
 	r.summary = summary{kind: wire.KindFleet, id: m.Token, bulk: m.Op == wire.FleetSend}
+	r.recipients, r.listed = m.Part.Count, uint16(min(m.Part.Total, wire.MaxPartRecipients+1))
 	r.fleet = &fleetRequest{topics: string(m.Part.Topic.Before), format: m.Format()}
 	switch {
 	case m.Op == wire.FleetSend && id.Role != Gateway:

@@ -43,14 +43,14 @@ type booking struct {
 // pendingBytes returns the size of what awaits the primary's answer.
 func (cs *commands) pendingBytes() int { return cs.uplink.PendingBytes() + cs.queue.bytes }
 
-// shed returns 0 if a request fits in memory, and otherwise when to try again.
+// shed returns 0 if a request fits in memory and its sender is not put off, and otherwise when to try again.
 func (cs *commands) shed(now time.Duration, conn *Conn, r *Request) (wait time.Duration) {
 	f, size := &conn.credential.flow, len(r.body)+uplink.CommandOverhead
 	if r.writes > 0 && conn.terms.Pipelined && now < f.shed.until && r.first > f.shed.first {
 		cs.book(now, &f.booking, r, size)
 		return f.shed.until - now
 	}
-	if cs.hasRoom(conn, r, size) {
+	if cs.hasRoom(conn, r, size) && !cs.parts.putsOff(conn, r) {
 		if r.writes > 0 {
 			f.shed = shedding{}
 		}

@@ -52,6 +52,7 @@ func (c *Core) heir(key wire.Key, id *Identity, terms *Terms) *Core {
 // gives either a frame with a commit number from after the split, since the other group would refuse a gateway that had it.
 // It returns the askers that the child now answers.
 func (c *Core) Divide(now time.Duration, child *Core) (moved []Asker) {
+	c.releaseParts(now)
 	c.children = append(c.children, child)
 	child.Uplink.Inherit(now, c.Uplink, c.config.Map.SplitOf(child.config.Group.Index).At)
 	own := child.revoked

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"net/http"
 	"strings"
+	"time"
 
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/proto/commanding"
@@ -34,9 +35,13 @@ type commandResponse struct {
 	Gateways map[string][]string `json:"gateways,omitempty"`
 }
 
-// askFleet implements commanding.Asker, for one request at a time. It leaves repeats to the caller.
-func (c *call) askFleet(_ context.Context, m *wire.FleetRequest) (*wire.FleetAnswer, error) {
+// askFleet implements commanding.Asker, for one request at a time. It repeats only a part that has been put off.
+func (c *call) askFleet(ctx context.Context, m *wire.FleetRequest) (*wire.FleetAnswer, error) {
 	a, _, err := ask[wire.FleetAnswer](c, (*edge.Request).SetFleet, m)
+	for err == nil && a.Result == wire.RetryLater && string(a.Data) == edge.WhyPutOff && ctx.Err() == nil {
+		time.Sleep(edge.TickInterval)
+		a, _, err = ask[wire.FleetAnswer](c, (*edge.Request).SetFleet, m)
+	}
 	if err == nil && a.Result == wire.RetryLater {
 		reason := cmp.Or(string(a.Data), "the cluster has no room for this now")
 		return nil, &wire.Error{Code: wire.CodeBusy, Text: reason + "; repeat the call, which sends nothing twice"}

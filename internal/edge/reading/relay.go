@@ -47,6 +47,7 @@ func (r *Relay) Run(ctx context.Context) {
 	defer ticker.Stop()
 	confirmed := make(chan reads.Confirmation, 1) // there is one barrier at a time
 	permitted := make(chan *wire.FleetAnswer, 1)
+	var backlog reads.Backlog
 	for {
 		select {
 		case <-ctx.Done():
@@ -64,10 +65,13 @@ func (r *Relay) Run(ctx context.Context) {
 			r.core.Permitted(r.lock(), answer)
 			r.mu.Unlock()
 		case <-ticker.C:
-			cluster := r.hub.Core.Cluster(r.hub.Lock())
+			now := r.hub.Lock()
+			r.hub.Core.SetBacklog(now, backlog)
+			cluster := r.hub.Core.Cluster(now)
 			r.hub.Unlock()
 			r.core.Tick(r.lock(), cluster)
-			if r.core.Stats().Readers > 0 {
+			backlog = r.core.Backlog()
+			if s := r.core.Stats(); s.Readers+s.Unwoken > 0 {
 				r.hub.Stir()
 			}
 			r.mu.Unlock()

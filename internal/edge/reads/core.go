@@ -8,6 +8,7 @@
 // first records wait for one too, or they might have been discarded long before.
 // Whether a record has expired is judged here too, for every door (expiry.go).
 // A gateway may also wait without reading, and be woken when it has a record (listener.go, stem.go).
+// However it waits, it is woken only as fast as the cluster can serve it (wakequeue.go, wakerate.go).
 //
 // A Core is not safe for concurrent use. Every method takes the time on the
 // host's monotonic clock. The edge's own core has checked each reader's rights.
@@ -67,6 +68,8 @@ type Config struct {
 	// AnswerBytes is about the size of an answer, and half that of one to a reader
 	// that is far behind. 0 means 1 MiB, which is the most.
 	AnswerBytes int
+	// WakeRate is how many gateways it wakes a second before it has learnt what the cluster can serve. 0 means 8,000.
+	WakeRate float64
 }
 
 // Stats describe a Core. The last six are totals since it started.
@@ -74,7 +77,9 @@ type Stats struct {
 	Readers   int    `json:"readers"`          // unanswered reads
 	Watched   int    `json:"watched_prefixes"` // that the edge follows
 	Listeners int    `json:"listeners"`        // registrations of gateways that wait to be woken
-	HeldBytes int    `json:"read_bytes"`       // for scans and answers not yet taken
+	Unwoken   int    `json:"wake_ups_waiting"`
+	WakeRate  int    `json:"wake_rate"`  // that it allows, a second
+	HeldBytes int    `json:"read_bytes"` // for scans and answers not yet taken
 	Scans     uint64 `json:"scans"`
 	ReadAhead uint64 `json:"scans_ahead"`
 	FeedBytes uint64 `json:"feed_bytes"`
@@ -106,6 +111,8 @@ type Core struct {
 	board     Board
 	stems     stems
 	listeners listeners
+	wakeQueue wakeQueue
+	wakeRate  wakeRate
 
 	timers   timers    // every reader
 	blocked  []*reader // await a barrier, or the feed's reaching one
@@ -121,7 +128,7 @@ type Core struct {
 // New returns a core that knows of no replica until Tick.
 func New(config Config, host Host) *Core {
 	config.FeedBytes, config.AnswerBytes = cmp.Or(config.FeedBytes, 32<<20), cmp.Or(config.AnswerBytes, usualAnswer)
-	c := &Core{config: config, host: host}
+	c := &Core{config: config, host: host, wakeRate: newWakeRate(cmp.Or(config.WakeRate, firstWakeRate))}
 	c.replicas.shunned, c.replicas.mutes = make([]time.Duration, wire.MaxReplicas), make([]mute, wire.MaxReplicas)
 	c.replicas.turn = int(config.Seed % uint64(config.Replicas))
 	c.scans = scans{
@@ -299,6 +306,8 @@ func (c *Core) Tick(now time.Duration, cluster Cluster) {
 	}
 	c.reviewStems()
 	c.tendListeners(cluster.Revoked)
+	c.wakeRate.review(now)
+	c.proof.wanted = c.proof.wanted || c.wakeQueue.count > 0 // the rate goes by its trips
 	c.watchFeed()
 	c.watchScans()
 	if c.replicas.CutOff && !wasCutOff {
@@ -339,7 +348,7 @@ func (c *Core) forgetHistory() {
 func (c *Core) Stats() Stats {
 	s := c.stats
 	s.Readers, s.Watched, s.HeldBytes, s.Barriers = len(c.timers), c.feed.watching(), c.held+c.slow.bytes, c.proof.asked
-	s.Listeners = len(c.listeners.timers)
+	s.Listeners, s.Unwoken, s.WakeRate = len(c.listeners.timers), c.wakeQueue.count, int(c.wakeRate.perSecond)
 	return s
 }
 
@@ -351,6 +360,7 @@ func (c *Core) begin(now time.Duration) (finish func()) {
 
 // finish starts whatever the event has made possible.
 func (c *Core) finish() {
+	c.sendWakeUps()
 	c.askFeed()
 	c.admitQueued()
 	c.askBarrier()

@@ -181,7 +181,7 @@ func (c *Core) fed(m *wire.Delivery, size int) error {
 			c.weigh(s.stem, s.freshBytes)
 		}
 		s.fresh, s.freshBytes = 0, 0
-		c.wake(s)
+		c.wakeInTurn(s)
 	}
 	if !m.Full {
 		f.keptUp = c.now

@@ -51,17 +51,18 @@ type registered struct {
 	prefix string
 	after  wire.Commit
 	waker  Waker
-	stem   *stem // nil once it has been woken
+	stem   *stem // nil once its wake-up is to end it
 
 	previous, next  *registered // of the same prefix, until it is woken
 	older           *registered // of the same credential
-	news            wire.News   // with which it was woken
+	news            wire.News   // with which it was woken, or is to be
 	due             time.Duration
 	timer           int32 // its place in listeners.timers
 	id              uint32
 	copies          uint8 // of the news, so far
 	wakeUps         uint8 // that it has outlasted
 	reliable, quiet bool
+	owed            bool // its news waits in Core.wakeQueue
 }
 
 type listeners struct {
@@ -126,7 +127,7 @@ func (c *Core) answerListener(l *registered) {
 	switch {
 	case l.quiet && m.Registered:
 	case l.quiet:
-		c.wakeListener(l, m)
+		c.wakeListener(l, m) // it is awake, so it needs no turn
 	default:
 		if l.waker.Tell(m); !m.Registered {
 			c.listeners.remove(l) // its gateway repeats the request until it has an answer
@@ -134,21 +135,38 @@ func (c *Core) answerListener(l *registered) {
 	}
 }
 
-// wakeListeners wakes those who wait for a record of exactly this prefix.
-func (c *Core) wakeListeners(s *stem, prefix []byte, commit wire.Commit) {
-	for l := c.listeners.byPrefix[string(prefix)]; l != nil; {
+// wakeListeners queues wake-ups for those who wait for a record of exactly this prefix.
+func (c *Core) wakeListeners(s *stem, prefix []byte, r *wire.Record) {
+	for l, place := c.listeners.byPrefix[string(prefix)], 0; l != nil; place++ {
 		next := l.next
-		switch news := (wire.News{Result: wire.OK, Newest: commit, Seen: true}); {
-		case l.stem != s || l.after >= commit:
-		case l.reliable && l.wakeUps < keptWakeUps:
-			c.stats.Woken++
-			news.Registered, l.after, l.wakeUps = true, commit, l.wakeUps+1
-			l.waker.Tell(news)
-		default:
-			c.wakeListener(l, news)
+		if l.stem == s && l.after < r.Commit {
+			if l.owed && place >= maxOwnListeners {
+				c.listeners.stopWaiting(l) // or else each record of a prefix that a fleet shares would visit all of that
+			}
+			c.oweWakeUp(l, wire.News{Result: wire.OK, Newest: r.Commit, Seen: true}, flowOf(r))
 		}
 		l = next
 	}
+}
+
+func (c *Core) oweWakeUp(l *registered, news wire.News, flow uint64) {
+	c.wakeQueue.add(flow, l, l.owed)
+	l.news, l.owed = news, true
+}
+
+// wakeIfOwed implements sleeping.
+func (l *registered) wakeIfOwed(c *Core) bool {
+	switch {
+	case !l.owed:
+		return false
+	case l.stem != nil && l.reliable && l.wakeUps < keptWakeUps:
+		c.stats.Woken++
+		l.news.Registered, l.after, l.wakeUps, l.owed = true, l.news.Newest, l.wakeUps+1, false
+		l.waker.Tell(l.news)
+	default:
+		c.wakeListener(l, l.news)
+	}
+	return true
 }
 
 // wakeListener ends a registration.
@@ -161,6 +179,7 @@ func (c *Core) wakeListener(l *registered, news wire.News) {
 }
 
 func (c *Core) repeatNews(l *registered) {
+	l.owed = false
 	if l.waker.Tell(l.news); l.reliable || int(l.copies) == len(wakeGaps) {
 		c.listeners.remove(l)
 		return
@@ -234,6 +253,7 @@ func (ls *listeners) stopWaiting(l *registered) {
 
 func (ls *listeners) remove(l *registered) {
 	ls.stopWaiting(l)
+	l.owed = false
 	heap.Remove(&ls.timers, int(l.timer))
 	switch newer := ls.byReader[l.reader]; {
 	case newer != l:

@@ -115,6 +115,7 @@ func (c *Core) askPermits() {
 	}
 	if len(p.asked) > 0 {
 		p.askedAt = c.now
+		c.wakeRate.permits.begin(c.now)
 		c.host.HandOver(list)
 	}
 }
@@ -122,6 +123,7 @@ func (c *Core) askPermits() {
 // Permitted gives the answer to the HandOver that the host was last asked for.
 func (c *Core) Permitted(now time.Duration, m *wire.FleetAnswer) {
 	defer c.begin(now)()
+	c.wakeRate.permits.end(now)
 	c.giveUpOnPermits()
 	p := &c.permits
 	latest := (&expiry{sentAt: p.askedAt, clock: m.Clock}).latest(now)

@@ -53,6 +53,7 @@ func (c *Core) Confirmed(now time.Duration, answer Confirmation) {
 	c.learnGeneration(answer.Generation, answer.Map)
 	p, commit := &c.proof, answer.Commit
 	p.inFlight = false
+	c.wakeRate.barriers.end(now)
 	// A number below one that the edge knew is of a log that has gone back. It says nothing
 	// of what the edge holds, which Tick will soon have it forget.
 	if commit == 0 || commit < p.knew {
@@ -70,6 +71,7 @@ func (c *Core) askBarrier() {
 	if p := &c.proof; p.wanted && !p.inFlight && c.now >= p.resume {
 		p.asked, p.askedAt, p.inFlight = p.asked+1, c.now, true
 		p.knew = c.replicas.Commit
+		c.wakeRate.barriers.begin(c.now)
 		c.host.Barrier()
 	}
 }

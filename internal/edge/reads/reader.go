@@ -47,6 +47,7 @@ type reader struct {
 	due                    time.Duration
 	timer                  int // its place in Core.timers
 	blocked, queued, ended bool
+	owed                   bool // it waits in Core.wakeQueue, until its deadline at most
 	lagging                bool // it is in Core.laggards
 }
 
@@ -96,6 +97,9 @@ func (c *Core) step(r *reader) {
 func (c *Core) advance(r *reader) (due time.Duration, again bool) {
 	if r.client.answer != nil || r.ID > r.allowed {
 		return c.awaitClient(r), false
+	}
+	if r.owed = r.owed && c.now < r.deadline && !c.replicas.CutOff; r.owed {
+		return r.deadline, false
 	}
 	if c.missedSplit(r) {
 		c.refuse(r, wire.RetryLater)

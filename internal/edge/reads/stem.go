@@ -139,7 +139,8 @@ func (c *Core) endStem(s *stem, crowded bool) {
 		}
 	}
 	for _, l := range c.listeners.of(s) {
-		c.wakeListener(l, wire.News{Result: wire.RetryLater})
+		c.listeners.stopWaiting(l)
+		c.oweWakeUp(l, wire.News{Result: wire.RetryLater}, noFlow)
 	}
 }
 
@@ -188,7 +189,7 @@ func (c *Core) weigh(s *stem, bytes int) {
 func (c *Core) noteRecord(r *wire.Record) {
 	c.stems.watched.Each(r.Topic, func(s *stem) {
 		for prefix := range s.prefixesOf(r.Topic) {
-			c.wakeListeners(s, prefix, r.Commit)
+			c.wakeListeners(s, prefix, r)
 			if previous := c.board.note(prefix, r.Commit); len(prefix) > len(s.prefix) {
 				s.backlinks = push(s.backlinks, backlink{r.Commit, previous, uint8(len(prefix))})
 			}

@@ -128,6 +128,31 @@ func (c *Core) release(s *subscription) {
 
 func (c *Core) wake(s *subscription) { c.stepAll(slices.Clone(s.readers)) }
 
+// wakeInTurn follows new records. Gateways that have been waiting for those take their turns with the listeners.
+func (c *Core) wakeInTurn(s *subscription) {
+	var newest wire.Record
+	for _, r := range slices.Clone(s.readers) {
+		if !r.Gateway || c.now >= r.deadline || !r.owed && len(s.above(r.After)) == 0 {
+			c.step(r)
+			continue
+		}
+		if newest.Commit == 0 && len(s.records) > 0 {
+			_, _ = newest.NextStamped(s.records[len(s.records)-1].bytes) // the feed has checked it
+		}
+		c.wakeQueue.add(flowOf(&newest), r, r.owed)
+		r.owed = true
+	}
+}
+
+// wakeIfOwed implements sleeping.
+func (r *reader) wakeIfOwed(c *Core) bool {
+	owed := r.owed && !r.ended
+	if r.owed = false; owed {
+		c.step(r)
+	}
+	return owed
+}
+
 // takeFromFeed moves a subscribed reader on, and reports whether it was answered.
 func (c *Core) takeFromFeed(r *reader) bool {
 	f, records := &c.feed, r.subscription.above(r.After)

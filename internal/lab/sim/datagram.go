@@ -127,7 +127,7 @@ func (c *connection) giveTicket() {
 func (e *edgeHost) accepted() (count uint64) {
 	for _, member := range e.family.hosts {
 		s := member.core.Stats(e.proc.Now())
-		count += s.Requests - s.RetriesDropped - s.Throttled - s.Overloaded
+		count += s.Requests - s.RetriesDropped - s.Throttled - s.Overloaded - s.PutOff
 	}
 	return count
 }

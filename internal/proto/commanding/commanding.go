@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -95,10 +94,6 @@ func statusOf(id string, a *wire.FleetAnswer) Status {
 // The age of a reading of the clock is lost from a command's life. So one that took longer than slowReading is made once more.
 const slowReading = 250 * time.Millisecond
 
-// A cluster stores recipients about eight times as fast as it can wake and serve them. Those that wait repeat their
-// requests, which delays the rest and every write. So beyond recipientsAtOnce, a command is sent at the rate of delivery.
-const recipientsPerSecond, recipientsAtOnce = 110_000, 10_000
-
 // Send stores the parts that the cluster lacks, so many at a time. Expiry is given a reading of the cluster's
 // expiry clock, and returns the command's expiry or 0. A command that the cluster knows keeps the one that it has.
 func (ask Asker) Send(ctx context.Context, p *Plan, window int, expiry func(clock uint64) uint64) (Status, error) {
@@ -152,16 +147,7 @@ func (ask Asker) sendParts(ctx context.Context, p *Plan, window int, expiry func
 	}
 	rest, sending := errgroup.WithContext(ctx)
 	rest.SetLimit(window)
-	pace := rate.NewLimiter(recipientsPerSecond, recipientsAtOnce)
-	for i, before := 1, int(p.Parts[0].Count); i < len(p.Parts) && sending.Err() == nil; i++ {
-		count := int(p.Parts[i].Count)
-		if before += count; before > int(first.Stored) { // an earlier call has stored about so many
-			select {
-			case <-time.After(pace.ReserveN(time.Now(), count).Delay()):
-			case <-sending.Done():
-				continue
-			}
-		}
+	for i := 1; i < len(p.Parts) && sending.Err() == nil; i++ {
 		rest.Go(func() error {
 			_, err := send(sending, p.Parts[i], first.Expiry)
 			return err

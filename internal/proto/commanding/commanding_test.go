@@ -2,7 +2,6 @@ package commanding
 
 import (
 	"context"
-	"errors"
 	"strconv"
 	"sync"
 	"testing"
@@ -26,8 +25,8 @@ func instantCluster(total int) Asker {
 	}
 }
 
-func TestALargeCommandIsSentAtTheRateOfDeliveryAndARepeatGoesOnFromThere(t *testing.T) {
-	names := make([]string, recipientsAtOnce+3*recipientsPerSecond)
+func TestOnlyTheClusterPacesACommand(t *testing.T) {
+	names := make([]string, 340_000)
 	for i := range names {
 		names[i] = "heater-" + strconv.Itoa(i)
 	}
@@ -36,16 +35,10 @@ func TestALargeCommandIsSentAtTheRateOfDeliveryAndARepeatGoesOnFromThere(t *test
 		t.Fatal(err)
 	}
 	synctest.Test(t, func(t *testing.T) {
-		ask, never := instantCluster(len(names)), func(uint64) uint64 { return 0 }
-		interrupted, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-		defer cancel()
-		if _, err := ask.Send(interrupted, plan, 32, never); !errors.Is(err, context.DeadlineExceeded) {
-			t.Fatalf("three seconds of recipients were sent in two: %v", err)
-		}
 		began := time.Now()
-		status, err := ask.Send(t.Context(), plan, 32, never)
-		if took := time.Since(began); err != nil || status.Unsent != 0 || took < 800*time.Millisecond || took > time.Second {
-			t.Errorf("the last third took %v, and left %d unsent: %v", took, status.Unsent, err)
+		status, err := instantCluster(len(names)).Send(t.Context(), plan, 32, func(uint64) uint64 { return 0 })
+		if took := time.Since(began); err != nil || status.Unsent != 0 || took != 0 {
+			t.Errorf("it took %v, and left %d unsent: %v", took, status.Unsent, err)
 		}
 	})
 }

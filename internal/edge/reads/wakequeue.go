@@ -1,0 +1,130 @@
+package reads
+
+import (
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+const (
+	// LongBacklog is how long the wake-ups that wait may take before their senders are put off.
+	LongBacklog = 500 * time.Millisecond
+	// Beyond maxFlows, further ones share noFlow, as do the wake-ups that no record has caused.
+	maxFlows = 1 << 14
+	noFlow   = 0
+)
+
+// A Backlog describes the wake-ups that wait at an edge.
+type Backlog struct {
+	Takes time.Duration // to send them all
+	Rate  float64       // a second
+	// senders has the flows, if that is LongBacklog or more.
+	senders map[uint64]bool
+}
+
+// PutsOff reports whether the backlog is long, and has wake-ups for a credential's writes.
+func (b *Backlog) PutsOff(credential []byte) bool {
+	return b.senders != nil && b.senders[xxh3.Hash(credential)]
+}
+
+// flowOf names the wake-ups that wait in one line: those of a fleet command, or of a credential's other writes.
+func flowOf(r *wire.Record) uint64 {
+	if r.IsFleetCommand() {
+		return xxh3.Hash(r.Credential) ^ xxh3.Hash(r.Headers)
+	}
+	return xxh3.Hash(r.Credential)
+}
+
+// A sleeping is a listener or a reader that may be owed a wake-up. It can be in several flows, and the first to reach it wakes it.
+type sleeping interface {
+	// wakeIfOwed reports whether it was.
+	wakeIfOwed(*Core) bool
+}
+
+// A wakeQueue is fair among flows. They take turns, and one that has just begun goes first.
+// So one urgent command waits for no broadcast, however many senders that has.
+type wakeQueue struct {
+	flows      map[uint64]*wakeFlow
+	fresh, old fifo[*wakeFlow]
+	count      int
+}
+
+type wakeFlow struct {
+	key     uint64
+	waiting fifo[sleeping]
+}
+
+// add queues a wake-up. One that is queued already is added again only to a flow in which it would be first.
+func (q *wakeQueue) add(key uint64, s sleeping, queued bool) {
+	f := q.flows[key]
+	if f == nil && len(q.flows) >= maxFlows {
+		key, f = noFlow, q.flows[noFlow]
+	}
+	switch {
+	case f == nil:
+		if f = (&wakeFlow{key: key}); q.flows == nil {
+			q.flows = map[uint64]*wakeFlow{}
+		}
+		q.flows[key] = f
+		q.fresh.push(f)
+	case queued && len(f.waiting) > 0:
+		return
+	}
+	f.waiting.push(s)
+	q.count++
+}
+
+// next takes the wake-up whose turn it is. There must be one.
+func (q *wakeQueue) next() sleeping {
+	for {
+		turns := &q.fresh
+		if len(*turns) == 0 {
+			turns = &q.old
+		}
+		// A flow ends only when its turn finds it empty. Or else many that kept ending would keep all others waiting.
+		f := turns.pop()
+		if len(f.waiting) == 0 {
+			delete(q.flows, f.key)
+			continue
+		}
+		s := f.waiting.pop()
+		if q.old.push(f); q.count == 1 {
+			*q = wakeQueue{}
+		} else {
+			q.count--
+		}
+		return s
+	}
+}
+
+// sendWakeUps sends as many as the rate allows.
+func (c *Core) sendWakeUps() {
+	for c.wakeQueue.count > 0 && c.wakeRate.allows(c.now) {
+		if c.wakeQueue.next().wakeIfOwed(c) {
+			c.wakeRate.credit--
+		}
+	}
+}
+
+// Backlog describes the wake-ups that wait. The host gives it to the edge's own core after each Tick.
+func (c *Core) Backlog() Backlog {
+	b := Backlog{Takes: c.wakeRate.takes(c.wakeQueue.count), Rate: c.wakeRate.perSecond}
+	if b.Takes >= LongBacklog {
+		b.senders = make(map[uint64]bool, len(c.wakeQueue.flows))
+		for key, f := range c.wakeQueue.flows {
+			b.senders[key] = len(f.waiting) > 0
+		}
+	}
+	return b
+}
+
+type fifo[T any] []T
+
+func (f *fifo[T]) push(item T) { *f = push(*f, item) }
+
+func (f *fifo[T]) pop() (item T) {
+	item, (*f)[0], *f = (*f)[0], item, (*f)[1:]
+	return item
+}
