@@ -262,6 +262,11 @@ func (c *Consumer) Close() error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	for _, a := range c.merge.Core(0).Leave() {
+		if !c.closed {
+			c.performSealed(&a)
+		}
+	}
 	c.closed = true
 	c.closeSealed()
 	for _, tracks := range c.groups {

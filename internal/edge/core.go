@@ -76,6 +76,7 @@ type Core struct {
 	timers       credentialHeap // when Tick must next look at each credential
 	revoked      map[wire.Key]uint64
 	newlyRevoked []uint64 // see reads.Cluster.Revoked
+	revocations  uint64   // see reads.Cluster.Revocations
 	// revokedElsewhere has what other groups have revoked, and revoked lacks.
 	revokedElsewhere map[wire.Key]uint64
 	lastConn         uint64

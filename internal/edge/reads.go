@@ -26,6 +26,7 @@ func (c *Core) read(conn *Conn, r *Request, asker Asker) *reads.Request {
 	c.unsplittable.noteRead(conn)
 	conn.merges.describe(&permitted, conn.readsGroup)
 	permitted.OneGroup = permitted.Gateway && c.groupCount() == 1
+	permitted.Revocations = c.revocations
 	permitted.Filter = slices.Clone(permitted.Filter)
 	permitted.Prefix, permitted.Reader = slices.Clone(permitted.Prefix), wire.ReaderOf(conn.credential.key)
 	return &permitted
@@ -43,7 +44,7 @@ func (c *Core) Cluster(now time.Duration) reads.Cluster {
 	cluster.ExpiryClock, cluster.Date = c.Uplink.ExpiryClock(now), c.Uplink.Date(now)
 	cluster.Lineup, cluster.Generation, cluster.Map = c.Uplink.Lineups().Current.Number, c.generation(), c.config.Map
 	cluster.AnswerWait = c.Uplink.AnswerWait(now)
-	cluster.Revoked, c.newlyRevoked = c.newlyRevoked, nil
+	cluster.Revoked, cluster.Revocations, c.newlyRevoked = c.newlyRevoked, c.revocations, nil
 	for i := range cluster.Replicas {
 		if s, serves := c.Uplink.Serving(now, i); serves {
 			cluster.Replicas[i] = reads.Replica{Serves: true, Primary: s.Primary, Commit: s.Commit, Load: s.Load, Withheld: s.Withheld, Unfit: c.Uplink.Unfit(now, i)}

@@ -37,7 +37,7 @@ func (c *Core) clientsRevokedBefore(key wire.Key) uint64 {
 
 // cutOff ends the connections and the listening of revoked certificates.
 func (c *Core) cutOff(now time.Duration, r wire.Revocation) {
-	c.newlyRevoked = append(c.newlyRevoked, wire.ReaderOf(r.Key))
+	c.newlyRevoked, c.revocations = append(c.newlyRevoked, wire.ReaderOf(r.Key)), c.revocations+1
 	if cred := c.credentials.find(r.Key); cred != nil {
 		for _, conn := range slices.Clone(cred.conns) {
 			if conn.identity.isRevoked(r.Key, c.clientsRevokedBefore) {

@@ -10,6 +10,7 @@ import (
 	"corvale.example/harrowgate/internal/edge/lines"
 	"corvale.example/harrowgate/internal/edge/reading"
 	"corvale.example/harrowgate/internal/edge/reads"
+	"corvale.example/harrowgate/internal/proto/seal"
 )
 
 // Beyond maxUnstarted reads that wait for the relay, further ones are dropped, and their gateways repeat them.
@@ -44,7 +45,8 @@ func (d *Door) ServeCommands(relay *reading.Relay) (_ *Commands, err error) {
 	c := &Commands{door: d, relay: relay, staged: make(chan struct{}, 1)}
 	c.arrivals.New = func() any { return new(datagrams.Arrival) }
 	relay.With(func(_ time.Duration, core *reads.Core) {
-		c.board, c.readers = core.Board(), datagrams.NewReaders(core, func() { nowait.Send(c.staged) })
+		honours := func(t seal.Term) bool { return d.keys.Ring().Honours(d.unix(), t) }
+		c.board, c.readers = core.Board(), datagrams.NewReaders(core, func() { nowait.Send(c.staged) }, honours)
 		c.readers.KeepsDismissals = true
 	})
 	d.commands = c

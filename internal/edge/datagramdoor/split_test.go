@@ -54,3 +54,5 @@ func TestAChildsCounterGetsItsGatewaysDatagramsAndRefusesOldOnes(t *testing.T) {
 type deafLine struct{}
 
 func (deafLine) Send([]byte) {}
+
+func (deafLine) Ended() bool { return false }

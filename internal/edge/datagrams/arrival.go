@@ -18,7 +18,10 @@ type Route struct {
 }
 
 // A Line is a TCP connection that carries datagrams: see seal.LineMark.
-type Line interface{ Send(datagram []byte) }
+type Line interface {
+	Send(datagram []byte)
+	Ended() bool
+}
 
 // errNoKeys drops a datagram at an edge that has just started. A hint would cost the gateway a handshake.
 var errNoKeys = errors.New("this edge has no ticket keys yet")
@@ -34,7 +37,8 @@ type Arrival struct {
 	asker    *asker
 	request  edge.Request
 	piece    wire.Piece  // in place of the request
-	listen   wire.Listen // beside the request
+	listen   wire.Await  // beside the request; of a Have, the ID and After
+	term     seal.Term   // of an Await
 	newest   wire.Commit // see LookUp
 	after    wire.Commit // of a Collect
 	called   bool        // see RollCall
@@ -77,7 +81,7 @@ func (a *Arrival) Open(ring *seal.Ring, unix uint32, route Route, datagram []byt
 	if a.isPiece() {
 		a.unfit = a.piece.Decode(a.sealed.Frame.Body())
 	} else {
-		a.unfit = a.parse()
+		a.unfit, a.term = a.parse(), seal.TermOf(datagram, h)
 	}
 }
 

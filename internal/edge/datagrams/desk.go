@@ -159,7 +159,7 @@ func (d *Desk) Receive(now time.Duration, unix uint32, a *Arrival) {
 		d.stage(k, nil)
 	default:
 		d.Duplicates++
-		if a.unfit == nil && a.sealed.Frame.Type() == wire.TypeListen {
+		if a.unfit == nil && a.registers() {
 			d.noteCopy(a, k)
 		}
 	}
@@ -192,6 +192,11 @@ func (d *Desk) serve(now time.Duration, a *Arrival, k *asker) (throttled bool) {
 			d.core.Fail(now, conn, a.unfit)
 		}
 		k.Answer(edge.Reason(a.unfit))
+		return throttled
+	case a.sealed.Frame.Type() == wire.TypeHave:
+		if throttled = d.core.Wasted(now, conn) > 0; !throttled {
+			d.passHave(a)
+		}
 		return throttled
 	case (a.sealed.Frame.Type() == wire.TypeSubmit || a.sealed.Frame.Type() == wire.TypePosition) && !conn.Core().Uplink.InTouch(now):
 		// Its gateway will try one edge after another. If each kept a copy, all

@@ -17,7 +17,12 @@ var readerTerms = &edge.Terms{Guest: true, Pipelined: true, GatewayConns: terms.
 
 func (a *Arrival) reads() bool {
 	t := a.sealed.Frame.Type()
-	return t == wire.TypeListen || t == wire.TypeCollect || t == wire.TypePosition
+	return a.registers() || t == wire.TypeHave || t == wire.TypeCollect || t == wire.TypePosition
+}
+
+func (a *Arrival) registers() bool {
+	t := a.sealed.Frame.Type()
+	return t == wire.TypeListen || t == wire.TypeAwait
 }
 
 // parse is edge.Request.Parse for the frames that a datagram may carry.
@@ -25,10 +30,22 @@ func (a *Arrival) parse() error {
 	frame := a.sealed.Frame
 	switch frame.Type() {
 	case wire.TypeListen:
-		if err := a.listen.Decode(frame.Body()); err != nil {
+		if err := a.listen.Listen.Decode(frame.Body()); err != nil {
 			return err
 		}
 		return a.request.SetFetch(&a.identity, &wire.Fetch{Prefix: a.listen.Prefix}) // it needs the same rights
+	case wire.TypeAwait:
+		if err := a.listen.Decode(frame.Body()); err != nil {
+			return err
+		}
+		fetch := wire.Fetch{Prefix: a.listen.Prefix}
+		fetch.SetPlace(a.listen.Place())
+		return a.request.SetFetch(&a.identity, &fetch)
+	case wire.TypeHave:
+		var m wire.Have
+		err := m.Decode(frame.Body())
+		a.listen.ID, a.listen.After = m.ID, m.After
+		return err // it concerns only its sender's own registration, so it makes no request
 	case wire.TypeCollect:
 		var m wire.Collect
 		if err := m.Decode(frame.Body()); err != nil {
@@ -60,26 +77,34 @@ func (a *Arrival) LookUp(board *reads.Board) {
 	}
 }
 
-// A Read is a Listen or a Collect that a Desk has permitted.
+// A Read is a Listen, an Await, a Have or a Collect that a Desk has permitted.
 type Read struct {
 	way          way
-	collect      *reads.Request // nil for a Listen
+	kind         wire.Type
+	collect      *reads.Request
+	term         seal.Term
 	registration reads.Registration
 	isCopy       bool // of a Listen that has been taken
 }
 
 func (d *Desk) permit(a *Arrival, k *asker, request *reads.Request) {
-	r := &Read{way: way{route: k.route, back: k.back, credit: k.credit, mark: d.guard.Mark()}}
-	if m := &a.listen; a.sealed.Frame.Type() == wire.TypeListen {
+	r := &Read{way: way{route: k.route, back: k.back, credit: k.credit, mark: d.guard.Mark()}, kind: a.sealed.Frame.Type(), term: a.term}
+	if m := &a.listen; a.registers() {
 		prefix := string(m.Prefix)
 		r.registration = reads.Registration{
 			Reader: request.Reader, ID: m.ID, After: m.After, Lasts: time.Duration(m.Seconds) * time.Second,
-			Prefix: prefix, Stem: reads.StemOf(prefix, a.identity.Topics), Reliable: k.route.Line != nil, Quiet: m.Quiet, OneGroup: request.OneGroup,
+			Prefix: prefix, Stem: reads.StemOf(prefix, a.identity.Topics), Reliable: k.route.Line != nil, Quiet: m.Quiet, Standby: m.Standby,
+			OneGroup: request.OneGroup, Lead: reads.Lead{Place: request.Place(), Revocations: request.Revocations},
 		}
 	} else {
 		r.collect, request.Once = request, true
 	}
 	d.reads = append(d.reads, r)
+}
+
+// passHave passes one on.
+func (d *Desk) passHave(a *Arrival) {
+	d.reads = append(d.reads, &Read{kind: wire.TypeHave, registration: reads.Registration{Reader: wire.ReaderOf(a.key), ID: a.listen.ID, After: a.listen.After}})
 }
 
 // noteCopy passes on a further copy of a Listen. It may be the gateway's own, which somebody on the path has outrun.
@@ -103,18 +128,23 @@ type Readers struct {
 
 	core      *reads.Core
 	staged    func()
+	honours   func(seal.Term) bool
 	parcel    Parcel
 	delivered []*reads.Answer
 }
 
-// NewReaders returns readers that call staged whenever Take has come to have work.
-func NewReaders(core *reads.Core, staged func()) *Readers {
-	return &Readers{core: core, staged: staged}
+// NewReaders returns readers that call staged whenever Take has come to have work. honours is seal.Ring.Honours, by the edge's present keys and time.
+func NewReaders(core *reads.Core, staged func(), honours func(seal.Term) bool) *Readers {
+	return &Readers{core: core, staged: staged, honours: honours}
 }
 
 // Start begins a read.
 func (r *Readers) Start(now time.Duration, read *Read) {
-	c := &caller{readers: r, way: read.way}
+	if m := &read.registration; read.kind == wire.TypeHave {
+		r.core.Have(m.Reader, wire.Have{ID: m.ID, After: m.After})
+		return
+	}
+	c := &caller{readers: r, way: read.way, short: read.kind == wire.TypeAwait || read.registration.Standby}
 	switch {
 	case read.isCopy:
 		// The wake-ups go to whoever brought the first copy, so any other must not rely on them.
@@ -126,6 +156,9 @@ func (r *Readers) Start(now time.Duration, read *Read) {
 	case read.collect == nil:
 		c.way.back.Shrink()
 		m := &read.registration
+		if read.kind == wire.TypeAwait {
+			m.Lead.Bringer = bringer{c, read.term}
+		}
 		if r.core.Listen(now, m, c); r.KeepsDismissals && !m.Reliable && m.Lasts > 0 && r.core.WakerOf(m.Reader, m.ID) == reads.Waker(c) {
 			r.stageDismissal(read.way, min(m.Lasts, wire.MaxListen))
 		}
@@ -158,6 +191,7 @@ type caller struct {
 	readers *Readers
 	way     way
 	copies  uint16 // of its Listen that have been answered
+	short   bool   // see wire.News.Short
 }
 
 // maxCopies bounds those, so that whoever has recorded one cannot have the edge seal reply after reply.
@@ -177,7 +211,10 @@ func (c *caller) send(m wire.Message) (sent bool) {
 }
 
 // Tell implements reads.Waker.
-func (c *caller) Tell(m wire.News) { c.send(&m) }
+func (c *caller) Tell(m wire.News) {
+	m.Short = c.short
+	c.send(&m)
+}
 
 // Deliver implements reads.Sink.
 func (c *caller) Deliver(a *reads.Answer) {

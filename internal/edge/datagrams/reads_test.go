@@ -26,7 +26,7 @@ func TestAGatewayIsToldThatACopyOfItsListenCameFirst(t *testing.T) {
 	identity := edge.Identity{Name: "meter", Topics: []string{"meters/"}, Follow: []string{"commands/meter/"}, Speaks: wire.Format5}
 	pass, err := seal.NewPass(b.unix(), new(wire.Greeting), b.desk.Ticket(b.ring, b.unix(), &identity, firstSecond+seal.Period, &keys), &keys, random)
 	b.must(err)
-	g, readers := gateway{b, seal.NewSender(pass, 1, random)}, NewReaders(reads.New(reads.Config{Replicas: 1}, silentHost{}), func() {})
+	g, readers := gateway{b, seal.NewSender(pass, 1, random)}, NewReaders(reads.New(reads.Config{Replicas: 1}, silentHost{}), func() {}, nil)
 	request := g.seal(&wire.Listen{ID: 1, After: 1, Seconds: 60, Prefix: []byte("commands/meter/")})
 
 	own, other := Route{Gateway: netip.MustParseAddrPort("192.0.2.1:1")}, Route{Gateway: netip.MustParseAddrPort("192.0.2.2:1")}

@@ -44,6 +44,7 @@ type Line struct {
 	partial  []byte // of the next datagram
 	sweeps   atomic.Int32
 	proved   atomic.Bool
+	ended    atomic.Bool
 	serial   uint16
 }
 
@@ -141,8 +142,12 @@ func (l *Line) Send(datagram []byte) {
 	}
 }
 
+// Ended reports whether the line has been closed, at either end.
+func (l *Line) Ended() bool { return l.ended.Load() }
+
 // end may be repeated.
 func (l *Line) end() {
+	l.ended.Store(true)
 	l.lines.mu.Lock()
 	delete(l.lines.all, l)
 	l.lines.mu.Unlock()

@@ -7,7 +7,7 @@
 // the log (proof.go), since no replica can know that it is current. A client's
 // first records wait for one too, or they might have been discarded long before.
 // Whether a record has expired is judged here too, for every door (expiry.go).
-// A gateway may also wait without reading, and be woken when it has a record (listener.go, stem.go).
+// A gateway may also wait without reading, and be woken when it has a record (listener.go, stem.go, lead.go).
 // However it waits, it is woken only as fast as the cluster can serve it (wakequeue.go, wakerate.go).
 //
 // A Core is not safe for concurrent use. Every method takes the time on the
@@ -72,7 +72,7 @@ type Config struct {
 	WakeRate float64
 }
 
-// Stats describe a Core. The last six are totals since it started.
+// Stats describe a Core. The last seven are totals since it started.
 type Stats struct {
 	Readers   int    `json:"readers"`          // unanswered reads
 	Watched   int    `json:"watched_prefixes"` // that the edge follows
@@ -85,6 +85,7 @@ type Stats struct {
 	FeedBytes uint64 `json:"feed_bytes"`
 	Barriers  uint64 `json:"barriers"`
 	Woken     uint64 `json:"listeners_woken"`
+	Brought   uint64 `json:"commands_brought"` // as wake-ups
 	Dropped   uint64 `json:"readers_dropped"`
 }
 
@@ -185,6 +186,8 @@ type Request struct {
 	SplitAt wire.Commit
 	// OneGroup says that it is a gateway's, and was permitted while the cluster had a single group.
 	OneGroup bool
+	// Revocations is what Cluster.Revocations would have been when it was permitted.
+	Revocations uint64
 }
 
 // Refusal returns the answer that refuses the request.
@@ -195,6 +198,11 @@ func (r *Request) Refusal(result wire.Result) wire.Message {
 // Ask starts a read. It replaces the client's last.
 func (c *Core) Ask(now time.Duration, client *Client, request *Request) {
 	defer c.begin(now)()
+	c.ask(client, request, now)
+}
+
+// ask counts records' lives from askedAt, which must not lie before the client sent its request.
+func (c *Core) ask(client *Client, request *Request, askedAt time.Duration) {
 	late := request.ID <= client.fetchID && client.fetchID != 0
 	if client.closed || late {
 		return
@@ -207,10 +215,11 @@ func (c *Core) Ask(now time.Duration, client *Client, request *Request) {
 	// A new client's position may have been made on any connection.
 	client.doubted = client.doubted || request.Placed || client.barrier == 0 && request.Made != 0
 	client.left.complete(&request.Fetch)
-	r := newReader(now, client, request)
+	r := newReader(c.now, client, request)
+	r.askedAt = askedAt
 	if client.barrier == 0 || r.Fresh {
 		client.barrier = c.proof.asked + 1
-		client.passed, client.began = 0, now
+		client.passed, client.began = 0, c.now
 		c.proof.wanted = true
 	}
 	client.reader = r
@@ -306,6 +315,7 @@ func (c *Core) Tick(now time.Duration, cluster Cluster) {
 	}
 	c.reviewStems()
 	c.tendListeners(cluster.Revoked)
+	c.releaseStandbys()
 	c.wakeRate.review(now)
 	c.proof.wanted = c.proof.wanted || c.wakeQueue.count > 0 // the rate goes by its trips
 	c.watchFeed()
@@ -348,7 +358,7 @@ func (c *Core) forgetHistory() {
 func (c *Core) Stats() Stats {
 	s := c.stats
 	s.Readers, s.Watched, s.HeldBytes, s.Barriers = len(c.timers), c.feed.watching(), c.held+c.slow.bytes, c.proof.asked
-	s.Listeners, s.Unwoken, s.WakeRate = len(c.listeners.timers), c.wakeQueue.count, int(c.wakeRate.perSecond)
+	s.Listeners, s.Unwoken, s.WakeRate = len(c.listeners.timers), c.wakeQueue.count+len(c.listeners.held), int(c.wakeRate.perSecond)
 	return s
 }
 

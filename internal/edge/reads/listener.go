@@ -9,7 +9,7 @@ import (
 )
 
 // A listener is a gateway that waits for a record without reading: see wire.Listen. It costs a few hundred
-// bytes here and nothing at the replicas. It is never given a record, so no promise depends on this file.
+// bytes here and nothing at the replicas. Only lead.go gives it a record.
 
 const (
 	maxListeners = 1 << 22
@@ -35,14 +35,15 @@ type Waker interface {
 
 // A Registration is a wire.Listen that the edge has permitted.
 type Registration struct {
-	Reader       uint64 // the wire.ReaderOf its credential
-	ID           uint32
-	After        wire.Commit
-	Lasts        time.Duration
-	Prefix, Stem string
-	Reliable     bool // no news is lost on the way to it
-	Quiet        bool // as in wire.Listen
-	OneGroup     bool // as in Request
+	Reader         uint64 // the wire.ReaderOf its credential
+	ID             uint32
+	After          wire.Commit
+	Lasts          time.Duration
+	Prefix, Stem   string
+	Reliable       bool // no news is lost on the way to it
+	Quiet, Standby bool // as in wire.Listen
+	OneGroup       bool // as in Request
+	Lead           Lead // zero unless it is a wire.Await
 }
 
 // A registered is one listener.
@@ -51,6 +52,7 @@ type registered struct {
 	prefix string
 	after  wire.Commit
 	waker  Waker
+	lead   *lead // nil unless its record may be brought
 	stem   *stem // nil once its wake-up is to end it
 
 	previous, next  *registered // of the same prefix, until it is woken
@@ -62,14 +64,16 @@ type registered struct {
 	copies          uint8 // of the news, so far
 	wakeUps         uint8 // that it has outlasted
 	reliable, quiet bool
-	owed            bool // its news waits in Core.wakeQueue
+	standby         bool
+	owed            bool // its news waits in Core.wakeQueue or listeners.held
 }
 
 type listeners struct {
 	byPrefix map[string]*registered
 	byReader map[uint64]*registered // the newest
 	timers   listenerTimers         // has them all
-	closed   bool                   // see Dismiss
+	held     fifo[heldWakeUp]
+	closed   bool // see Dismiss
 }
 
 // Listen registers a listener, or tells it why not.
@@ -87,6 +91,10 @@ func (c *Core) Listen(now time.Duration, r *Registration, waker Waker) {
 		return
 	}
 	l := &registered{reader: r.Reader, id: r.ID, prefix: r.Prefix, after: r.After, waker: waker, reliable: r.Reliable, quiet: r.Quiet, stem: s, due: now + min(r.Lasts, wire.MaxListen)}
+	// A revocation that has overtaken the request would never end a lead.
+	if l.standby = r.Standby; r.Lead.Bringer != nil && r.Lead.Revocations >= c.replicas.Revocations {
+		l.lead = &lead{Lead: r.Lead, listener: l, core: c, registeredAt: now, oneGroup: r.OneGroup}
+	}
 	ls.add(l)
 	s.audience, c.stems.audience = max(s.audience, s.listeners), max(c.stems.audience, len(ls.timers))
 	if s.from != 0 {
@@ -111,12 +119,18 @@ func (c *Core) Dismiss(most int) (left int) {
 
 // WakerOf returns that of a credential's registration, or nil.
 func (c *Core) WakerOf(reader uint64, id uint32) Waker {
-	for l := c.listeners.byReader[reader]; l != nil; l = l.older {
-		if l.id == id {
-			return l.waker
-		}
+	if l := c.listeners.find(reader, id); l != nil {
+		return l.waker
 	}
 	return nil
+}
+
+func (ls *listeners) find(reader uint64, id uint32) *registered {
+	l := ls.byReader[reader]
+	for l != nil && l.id != id {
+		l = l.older
+	}
+	return l
 }
 
 // answerListener gives a listener its first news, once its stem is watched.
@@ -143,6 +157,9 @@ func (c *Core) wakeListeners(s *stem, prefix []byte, r *wire.Record) {
 			if l.owed && place >= maxOwnListeners {
 				c.listeners.stopWaiting(l) // or else each record of a prefix that a fleet shares would visit all of that
 			}
+			if l.lead != nil && !l.owed {
+				l.lead.bytes, l.lead.expiry = r.StampedSize(), r.Expiry
+			}
 			c.oweWakeUp(l, wire.News{Result: wire.OK, Newest: r.Commit, Seen: true}, flowOf(r))
 		}
 		l = next
@@ -150,7 +167,11 @@ func (c *Core) wakeListeners(s *stem, prefix []byte, r *wire.Record) {
 }
 
 func (c *Core) oweWakeUp(l *registered, news wire.News, flow uint64) {
-	c.wakeQueue.add(flow, l, l.owed)
+	if !l.standby {
+		c.wakeQueue.add(flow, l, l.owed)
+	} else if !l.owed {
+		c.listeners.held.push(heldWakeUp{l, flow, c.now})
+	}
 	l.news, l.owed = news, true
 }
 
@@ -159,9 +180,10 @@ func (l *registered) wakeIfOwed(c *Core) bool {
 	switch {
 	case !l.owed:
 		return false
+	case c.bring(l):
 	case l.stem != nil && l.reliable && l.wakeUps < keptWakeUps:
 		c.stats.Woken++
-		l.news.Registered, l.after, l.wakeUps, l.owed = true, l.news.Newest, l.wakeUps+1, false
+		l.news.Registered, l.after, l.wakeUps, l.owed, l.lead = true, l.news.Newest, l.wakeUps+1, false, nil
 		l.waker.Tell(l.news)
 	default:
 		c.wakeListener(l, l.news)
@@ -174,7 +196,7 @@ func (c *Core) wakeListener(l *registered, news wire.News) {
 	c.stats.Woken++
 	c.listeners.stopWaiting(l)
 	news.MayBeQuiet = news.Seen && !l.reliable
-	l.news = news
+	l.news, l.lead = news, nil
 	c.repeatNews(l)
 }
 
@@ -184,6 +206,10 @@ func (c *Core) repeatNews(l *registered) {
 		c.listeners.remove(l)
 		return
 	}
+	c.repeatLater(l)
+}
+
+func (c *Core) repeatLater(l *registered) {
 	l.due, l.copies, l.news.MayBeQuiet = c.now+wakeGaps[l.copies], l.copies+1, false
 	heap.Fix(&c.listeners.timers, int(l.timer))
 }
@@ -253,7 +279,7 @@ func (ls *listeners) stopWaiting(l *registered) {
 
 func (ls *listeners) remove(l *registered) {
 	ls.stopWaiting(l)
-	l.owed = false
+	l.owed, l.lead = false, nil
 	heap.Remove(&ls.timers, int(l.timer))
 	switch newer := ls.byReader[l.reader]; {
 	case newer != l:

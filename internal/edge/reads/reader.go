@@ -53,7 +53,7 @@ type reader struct {
 
 func newReader(now time.Duration, client *Client, request *Request) *reader {
 	r := &reader{
-		Request: *request, client: client, allowed: request.ID + uint64(request.Ahead), told: request.Place(), askedAt: now,
+		Request: *request, client: client, allowed: request.ID + uint64(request.Ahead), told: request.Place(),
 		deadline: now + min(time.Duration(request.Wait)*time.Millisecond, MaxWait), stalled: never, needsProof: never,
 	}
 	r.doubted = client.doubted && r.Replica == 0

@@ -37,6 +37,8 @@ type Cluster struct {
 	ExpiryClock, Date uint64
 	// Revoked has the wire.ReaderOf each credential of which a certificate has been revoked since the last Tick.
 	Revoked []uint64
+	// Revocations counts all those so far.
+	Revocations uint64
 }
 
 // A Replica is what an edge last heard from one.

@@ -32,7 +32,8 @@ type wakeRate struct {
 
 	barriers, permits trips
 	reviewAt, cutAt   time.Duration
-	limited           bool // a wake-up has waited since the last review
+	limited           bool          // a wake-up has waited since the last review
+	limitedAt         time.Duration // when one last did, or 0
 }
 
 func newWakeRate(first float64) wakeRate {
@@ -45,8 +46,14 @@ func (w *wakeRate) allows(now time.Duration) bool {
 		w.credit = min(w.credit+w.perSecond*(now-w.creditedAt).Seconds(), 1+w.perSecond*wakeBurst.Seconds())
 		w.creditedAt = now
 	}
-	w.limited = w.limited || w.credit < 1
+	if w.credit < 1 {
+		w.limited, w.limitedAt = true, now
+	}
 	return w.credit >= 1
+}
+
+func (w *wakeRate) limitedWithin(now, d time.Duration) bool {
+	return w.limitedAt != 0 && now-w.limitedAt < d
 }
 
 // takes returns how long so many wake-ups take to leave.

@@ -1,6 +1,7 @@
 package consumer
 
 import (
+	"encoding/binary"
 	"errors"
 	"math"
 	"slices"
@@ -57,6 +58,7 @@ func newSleeper(c *Config) *sleeper {
 	}
 	wake := c.Wake
 	wake.Edges, wake.Prefix, wake.Random = c.Edges, c.Prefix, c.Random
+	wake.Short = c.Thrifty && c.KeepAlive > lookoutAbove && c.Since == 0
 	return &sleeper{Listener: listen.New(wake)}
 }
 
@@ -104,7 +106,7 @@ func (c *Core) ReceiveDatagram(now time.Duration, line int, datagram []byte) {
 	if r.Newest > max(s.news.Newest, l.at.After) {
 		s.news = listen.News{Newest: r.Newest, Seen: r.Seen || s.news.Seen}
 	}
-	if r.Frame == nil || !l.sealed {
+	if r.Frame == nil || !l.sealed || r.Brought != nil && !l.adopt(now, r.Frame, *r.Brought) {
 		return
 	}
 	if r.Frame.Type() == wire.TypeTooLarge && l.expected != 0 {
@@ -120,6 +122,34 @@ func (c *Core) ReceiveDatagram(now time.Duration, line int, datagram []byte) {
 	if len(l.batches) > batches {
 		s.countRun(now, &l.batches[batches])
 	}
+}
+
+// awaitsFrom returns the place from which a record may be brought to the track, or zero if it must ask for its next.
+func (l *track) awaitsFrom() wire.Place {
+	var next wire.Fetch
+	if l.at.Ask(&next); !l.sealed || !l.served || !l.atEnd || l.expected != 0 || next.Onward || l.suspects || l.rewound {
+		return wire.Place{}
+	}
+	return l.at.Place
+}
+
+// adopt makes a Delivery that an edge has brought the answer to the track's next fetch, if it was read from the same place.
+func (l *track) adopt(now time.Duration, delivery wire.Frame, from wire.Place) bool {
+	if !l.wantsRecords() || l.awaitsFrom() != from {
+		return false
+	}
+	l.expected, l.awaited = l.newID(), now
+	l.allowed = l.expected
+	binary.LittleEndian.PutUint64(delivery.Body(), l.expected)
+	return true
+}
+
+// Leave is listen.Listener.Leave.
+func (c *Core) Leave() []listen.Action {
+	if s := c.tracks[0].sleeper; s != nil {
+		return s.Leave()
+	}
+	return nil
 }
 
 // LineClosed is listen.Listener.Closed.
@@ -173,8 +203,8 @@ func (s *sleeper) poll(now time.Duration, l *track) (effects Effects, deadline t
 	}
 	// A busy connection would be woken again and again, and notices a frozen edge by itself once it is brisk.
 	ready := l.atEnd && l.err == nil && s.news.Newest == 0 && !l.brisk()
-	if s.Await(0); ready || s.seeks(l) {
-		s.Await(max(l.at.After, 1))
+	if s.Await(0, wire.Place{}); ready || s.seeks(l) {
+		s.Await(max(l.at.After, 1), l.awaitsFrom())
 	}
 	deadline = min(deadline, due, s.leaveAt(l))
 	effects.Sealed, due = s.Poll(now)

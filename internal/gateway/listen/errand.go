@@ -29,11 +29,15 @@ type errand struct {
 
 // Fetch replaces the Collect errand. The fetch must be as wire.Collect requires.
 func (l *Listener) Fetch(m *wire.Fetch) {
-	collect := wire.Collect{Fetch: *m}
+	l.errands[Collect] = errand{frame: (&wire.Collect{Fetch: *m, Size: l.paddedSize()}).Append(nil), stays: true}
+}
+
+// paddedSize returns that of a frame which pays for the largest reply.
+func (l *Listener) paddedSize() int {
 	if pass := l.Pass(); pass != nil && l.config.Way != ByTCP {
-		collect.Size = pass.MaxFrame() - seal.MaxDatagram*2/3 // so that it pays for the largest reply
+		return pass.MaxFrame() - seal.MaxDatagram*2/3
 	}
-	l.errands[Collect] = errand{frame: collect.Append(nil), stays: true}
+	return 0
 }
 
 // Operate replaces the Position errand.

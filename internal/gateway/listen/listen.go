@@ -1,7 +1,8 @@
 // Package listen is how a gateway gets its commands without a TLS connection, without I/O.
 //
 // It registers at up to three edges, any of which wakes it when it has a record (post.go). So two edges
-// may fail unnoticed, and it need not ask them whether they live. It carries the reader's requests
+// may fail unnoticed, and it need not ask them whether they live. One may send the record itself (lead.go).
+// It carries the reader's requests
 // in sealed datagrams (errand.go), and learns how long its network remembers a silent connection (silence.go).
 // It knows nothing of places or positions: package consumer decides what to ask, and what an answer means.
 //
@@ -51,6 +52,8 @@ type Config struct {
 	Epoch  uint32 // the Unix time at 0 on the host's clock; it may be wrong
 	Random func() uint64
 	Secret seal.Random
+	// Short lets an edge bring records. It is for a reader whose place moves only when it has one.
+	Short bool
 }
 
 // An Action is one thing that the host must do, with a line or with UDP.
@@ -72,6 +75,8 @@ type Reply struct {
 	News
 	Frame  wire.Frame    // an answer to an errand, or wire.TypeHeld; it lies in the datagram
 	SentAt time.Duration // of the request that this answers
+	// Brought is set if Frame is a Delivery that no errand has asked for. It is good only for a reader that stands at that place.
+	Brought *wire.Place
 }
 
 // A Listener is not safe for concurrent use.
@@ -91,6 +96,7 @@ type Listener struct {
 
 	posts   []post
 	after   wire.Commit // the reader has all records through here; 0 while it is reading
+	place   wire.Place  // the same, if a record may be brought from there; otherwise zero
 	silence silence
 	errands [errandCount]errand
 	edge    int // to which errands go
@@ -129,7 +135,7 @@ func (l *Listener) Pass() *seal.Pass {
 func (l *Listener) SetPass(now time.Duration, pass seal.Pass) {
 	l.now, l.gotAt, l.doubted, l.sender = now, now, false, seal.NewSender(pass, l.config.Edges, l.config.Secret)
 	for i := range l.posts {
-		l.posts[i].state, l.posts[i].due = unregistered, now // it could not open the replies to its old requests
+		l.posts[i].short, l.posts[i].state, l.posts[i].due = false, unregistered, now // it could not open the replies to its old requests
 	}
 	l.endTrial(now)
 }
@@ -162,7 +168,8 @@ func (l *Listener) Usable(now time.Duration) bool {
 
 // Await says that the reader has every record through a commit number, and wants to
 // be woken for the next. With 0 it is busy reading, and needs no new registrations.
-func (l *Listener) Await(after wire.Commit) { l.after = after }
+// place is the rest of that number if the reader could take a record that is brought to it, and otherwise zero.
+func (l *Listener) Await(after wire.Commit, place wire.Place) { l.after, l.place = after, place }
 
 // Patience returns how long an answer can be expected to take.
 func (l *Listener) Patience() time.Duration { return max(time.Second, 2*l.trip) }
@@ -175,6 +182,7 @@ func (l *Listener) Poll(now time.Duration) (actions []Action, deadline time.Dura
 			l.timeOut(&l.posts[i]) // which may make the others due
 		}
 		for i := range l.posts {
+			l.tendLead(&l.posts[i])
 			deadline = min(deadline, l.tend(&l.posts[i]))
 		}
 		deadline = min(deadline, l.runErrands(), l.runTrial())
@@ -191,7 +199,11 @@ func (l *Listener) Receive(now time.Duration, line int, datagram []byte) Reply {
 	if len(datagram) == 0 && line != UDP && line < len(l.posts) {
 		l.echoed(&l.posts[line])
 	}
-	switch r := l.sender.Open(l.clock(), datagram); {
+	r := l.sender.Open(l.clock(), datagram)
+	if p := l.postAt(r.Edge); r.Kind == seal.Again && p != nil {
+		p.short = false // another version may have started there
+	}
+	switch {
 	case r.Kind == seal.Ignored:
 	case r.Kind == seal.Hint:
 		l.doubted = l.doubted || now-l.gotAt >= youngTicket || l.config.Way == ByWrites
@@ -200,6 +212,9 @@ func (l *Listener) Receive(now time.Duration, line int, datagram []byte) Reply {
 	case r.Slot == posts:
 		l.trialAnswered(&r)
 	case r.Slot >= 0:
+		if p := &l.posts[r.Slot%Lines]; p.takesRecord(&r) {
+			return l.brought(p, &r)
+		}
 		return Reply{News: l.answered(&l.posts[r.Slot%Lines], &r)}
 	default:
 		return l.errandAnswered(&r)

@@ -42,6 +42,10 @@ type post struct {
 	quietUntil time.Duration // its next registration is quiet if it is made before then
 	quiet      bool          // its latest one was
 	otherSlot  bool          // see slot
+
+	short bool       // its edge has said wire.News.Short
+	leads bool       // its latest registration is a wire.Await
+	at    wire.Place // from which that waits
 }
 
 // slot returns the seal.Sender's slot for the post's latest request. A quiet one takes
@@ -104,7 +108,9 @@ func (l *Listener) tend(p *post) time.Duration {
 	case l.after == 0:
 		return never
 	case l.config.Way == ByTCP:
-		l.register(p, l.after, wire.MaxListen)
+		if l.register(p, l.after, wire.MaxListen); p.quiet {
+			l.rest(p)
+		}
 	default:
 		l.register(p, l.after, udpLife)
 		if p.due = l.now + l.Patience(); p.quiet {
@@ -121,10 +127,10 @@ func (l *Listener) register(p *post, after wire.Commit, life time.Duration) {
 	if !p.dialled && !p.sound && p.repeats == 0 {
 		l.sender.Met(p.edge, 0) // it may have restarted, or the address may now lead to another
 	}
-	p.quiet, p.quietUntil = l.now < p.quietUntil && p.edge != l.edge, 0 // one post still tests the link
+	p.quiet, p.quietUntil = l.now < p.quietUntil && (p.edge != l.edge || p.leads), 0 // a record or an answer still tests the link
 	p.otherSlot = p.otherSlot != p.quiet
 	m := wire.Listen{Quiet: p.quiet, ID: l.id + uint32(p.number), After: after, Seconds: uint16(life / time.Second), Prefix: []byte(l.config.Prefix)}
-	l.send(p, p.edge, m.Append(nil))
+	l.send(p, p.edge, l.registration(p, m).Append(nil))
 	l.sender.Stand(p.slot())
 	p.state, p.due = asking, l.now+l.linePatience()
 }
@@ -145,6 +151,7 @@ func (l *Listener) answered(p *post, r *seal.Reply) (news News) {
 	case r.Frame.Type() != wire.TypeNews || m.Decode(r.Frame.Body()) != nil || m.Result != wire.OK:
 		l.fail(p)
 	default:
+		p.short = m.Short
 		l.told(p, &m, r.SentAt)
 		if !m.Registered || m.Seen {
 			news = News{m.Newest, m.Seen}
@@ -264,5 +271,5 @@ func (l *Listener) leave(p *post) {
 			e.due = l.now
 		}
 	}
-	p.state, p.dialled, p.sound, p.every, p.repeats = unregistered, false, false, 0, 0
+	p.state, p.dialled, p.sound, p.every, p.repeats, p.short = unregistered, false, false, 0, 0, false
 }

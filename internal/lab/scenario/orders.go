@@ -20,6 +20,8 @@ type Orders struct {
 	CancelAfter float64
 	// A gateway has power for On on average, and then none for Off. Without Off it never loses power.
 	On, Off float64
+	// Short has the light listeners use the shorter exchange, where edges know it.
+	Short bool
 }
 
 // Gateway returns the name of one of the gateways.
@@ -31,7 +33,7 @@ func (s *Scenario) parseOrders(t *table) Orders {
 	o := Orders{
 		Name: s.parseName(t), Count: int(t.number("count", 1, integers(1, maxTopics))), First: t.number("first", 1, aTime),
 		Every: t.number("every", 10, aTime), Life: t.number("life", 60, aTime), CancelAfter: t.number("cancel_after", 0, aTime),
-		Spread: t.number("spread", 0, aTime),
+		Spread: t.number("spread", 0, aTime), Short: t.text("exchange", "collect", "short") == "short",
 	}
 	power := t.pair("power", aTime, aTime)
 	o.On, o.Off = power[0], power[1]

@@ -112,6 +112,9 @@ func (l *line) Send(datagram []byte) {
 	})
 }
 
+// Ended implements datagrams.Line.
+func (l *line) Ended() bool { return l.valve.lines[l.number] != l }
+
 func (v *valve) receiveDatagram(line int, datagram []byte) {
 	for _, tap := range v.taps {
 		var news wire.News
@@ -139,7 +142,7 @@ func (e *edgeHost) serveValve(route datagrams.Route, datagram []byte, reply func
 				d.readers.Take(run.Now(), &p)
 				e.send(&p)
 			})
-		})
+		}, func(t seal.Term) bool { return d.ring.Honours(w.unix(), t) })
 	}
 	d.toValves[seal.EchoOf(datagram)] = reply
 	var a datagrams.Arrival

@@ -11,11 +11,14 @@ func FuzzListening(f *testing.F) {
 		Message
 		Decode([]byte) error
 	}
-	for _, m := range []Message{&Listen{1, 2, 3, []byte("a/"), true}, &News{OK, true, 7, true, true}, &Collect{Fetch{Limit: 1, View: 3, Prefix: []byte("a/")}, 200}} {
+	for _, m := range []Message{
+		&Listen{1, 2, 3, []byte("a/"), true, true}, &News{OK, true, 7, true, true, true}, &Collect{Fetch{Limit: 1, View: 3, Prefix: []byte("a/")}, 200},
+		&Await{Listen{ID: 1, Prefix: []byte("a/")}, 4, 5, 200}, &Have{1, 2},
+	} {
 		f.Add(Frame(m.Append(nil)).Body())
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
-		for _, pair := range [][2]codec{{new(Listen), new(Listen)}, {new(News), new(News)}, {new(Collect), new(Collect)}} {
+		for _, pair := range [][2]codec{{new(Listen), new(Listen)}, {new(News), new(News)}, {new(Collect), new(Collect)}, {new(Await), new(Await)}, {new(Have), new(Have)}} {
 			if m, again := pair[0], pair[1]; m.Decode(body) == nil && (again.Decode(Frame(m.Append(nil)).Body()) != nil || !reflect.DeepEqual(m, again)) {
 				t.Errorf("%+v became %+v", m, again)
 			}

@@ -36,7 +36,8 @@ type ear struct {
 	acted    wire.Commit // the last command that it has carried out
 	heard    record.Sequence
 	awake    *awakeEar // nil while it has no request under way
-	messages uint32    // on its link
+	lead     earLead
+	messages uint32 // on its link
 	table    uint8
 	quiet    [earPosts]bool     // its latest registration there asked for no answer
 	edges    [earPosts]uint8    // at which it registers
@@ -60,6 +61,8 @@ type earRequest struct {
 	tries int
 	edge  uint8
 }
+
+func (a *awakeEar) paddedSize() int { return a.sender.Pass().MaxFrame() - seal.MaxDatagram*2/3 }
 
 func (e *ear) hasPost(edge uint8, among int) bool { return slices.Contains(e.edges[:among], edge) }
 
@@ -102,7 +105,7 @@ func (c *crowd) ask(i uint32, kind int) {
 // register replaces a registration, quietly where the Go client would.
 func (c *crowd) register(i uint32, post int) {
 	e, a := &c.ears[i], c.ears[i].awake
-	e.quiet[post] = a.wokenAt[post] != 0 && c.x.clock.Now() < a.wokenAt[post]+earPatience && e.edges[post] != e.edge && e.made != 0
+	e.quiet[post] = a.wokenAt[post] != 0 && c.x.clock.Now() < a.wokenAt[post]+earPatience && (e.edges[post] != e.edge || e.lead.is(post)) && e.made != 0
 	a.lapsed[post], a.wokenAt[post] = false, 0
 	if c.ask(i, post); e.quiet[post] {
 		c.send(i, post)
@@ -119,7 +122,7 @@ func (c *crowd) step(i uint32) {
 	}
 	next := record.Forever
 	for kind := range a.requests {
-		if kind < earPosts && a.lapsed[kind] && a.requests[collecting].due == 0 {
+		if kind < earPosts && a.requests[collecting].due == 0 && (a.lapsed[kind] || c.tendLead(i, kind)) {
 			c.register(i, kind)
 		}
 		if r := &a.requests[kind]; r.due != 0 && (e.made != 0 || kind == positioning) {
@@ -144,12 +147,12 @@ func (c *crowd) step(i uint32) {
 }
 
 func (c *crowd) send(i uint32, kind int) {
-	e, x, edges := &c.ears[i], c.x, len(c.shard.edges)
+	e, edges := &c.ears[i], len(c.shard.edges)
 	a, r, edge := e.awake, &e.awake.requests[kind], &e.edge
 	var m wire.Message
 	switch kind {
 	case collecting:
-		collect := &wire.Collect{Fetch: wire.Fetch{ID: 1, Limit: 1, Prefix: a.prefix}, Size: a.sender.Pass().MaxFrame() - seal.MaxDatagram*2/3}
+		collect := &wire.Collect{Fetch: wire.Fetch{ID: 1, Limit: 1, Prefix: a.prefix}, Size: a.paddedSize()}
 		collect.SetPlace(e.place)
 		m = collect
 	case positioning:
@@ -159,7 +162,7 @@ func (c *crowd) send(i uint32, kind int) {
 			position.SetPlace(e.place)
 		}
 	default:
-		m, edge = &wire.Listen{ID: uint32(kind), After: e.place.After, Seconds: uint16(wire.MaxListen / time.Second), Prefix: a.prefix, Quiet: e.quiet[kind]}, &e.edges[kind]
+		edge = &e.edges[kind]
 	}
 	if r.tries > 0 && r.edge == *edge && (kind >= earPosts || edges > earPosts) {
 		next := uint8((int(*edge) + 1) % edges)
@@ -169,11 +172,22 @@ func (c *crowd) send(i uint32, kind int) {
 		if kind >= earPosts && edges > earPosts { // only an edge that woke it has the record in memory
 			next = e.edges[(slices.Index(e.edges[:], *edge)+1)%earPosts]
 		}
-		*edge = next
+		if *edge = next; kind < earPosts {
+			e.lead.short[kind] = false
+		}
 	}
+	if r.edge = *edge; kind < earPosts {
+		m = c.registration(i, kind)
+	}
+	c.transmit(i, e.serials[kind]+uint8(kind), *edge, m)
+}
+
+// transmit sends a request, whose replies will echo a byte.
+func (c *crowd) transmit(i uint32, echoed, edge uint8, m wire.Message) {
+	x := c.x
 	binary.LittleEndian.PutUint32(c.nonce[:], i)
-	r.edge, c.nonce[4], x.frames = *edge, e.serials[kind]+uint8(kind), m.Append(x.frames[:0])
-	datagram, to := a.sender.Seal(make([]byte, 0, 512), x.now(), 0, x.frames), x.addrs[c.shard.edges[*edge]]
+	c.nonce[4], x.frames = echoed, m.Append(x.frames[:0])
+	datagram, to := c.ears[i].awake.sender.Seal(make([]byte, 0, 512), x.now(), 0, x.frames), x.addrs[c.shard.edges[edge]]
 	c.carry(i, scenario.Request, func() { _, _ = x.sockets[i%sharedSockets].WriteToUDPAddrPort(datagram, to) }) // a link loses what it cannot send
 }
 
@@ -203,9 +217,13 @@ func (c *crowd) replied(i uint32, echoed uint8, datagram []byte) {
 		if r.due = 0; news.Seen && !news.Registered && a.requests[collecting].due == 0 {
 			e.edge = e.edges[kind]
 		}
-		a.newest, a.lapsed[kind] = max(a.newest, news.Newest), a.lapsed[kind] || !news.Registered
+		a.newest, a.lapsed[kind], e.lead.short[kind] = max(a.newest, news.Newest), a.lapsed[kind] || !news.Registered, news.Short
 	case frame.Type() == wire.TypeDelivery && delivery.Decode(frame.Body()) == nil && delivery.Result == wire.OK:
-		c.delivered(i, &delivery)
+		if kind < earPosts {
+			c.brought(i, kind, &delivery)
+		} else {
+			c.delivered(i, &delivery, r.began)
+		}
 	case frame.Type() == wire.TypePositioned && positioned.Decode(frame.Body()) == nil && positioned.Result == wire.OK:
 		if room := c.roomOf(e); room != nil {
 			room.confirmed(int(e.valve-1), uint64(positioned.Commit))
@@ -224,9 +242,9 @@ func (c *crowd) replied(i uint32, echoed uint8, datagram []byte) {
 	}
 }
 
-func (c *crowd) delivered(i uint32, m *wire.Delivery) {
+// delivered takes the answer to a read that began at some time.
+func (c *crowd) delivered(i uint32, m *wire.Delivery, began time.Duration) {
 	e := &c.ears[i]
-	began := e.awake.requests[collecting].began
 	if e.awake.requests[collecting].due = 0; m.Through >= e.place.After {
 		e.place = m.Place()
 	}
@@ -238,6 +256,7 @@ func (c *crowd) delivered(i uint32, m *wire.Delivery) {
 		return
 	}
 	c.ask(i, positioning)
+	e.lead.untold = [earPosts]bool{true, true, true}
 	from := time.Unix(0, r.Time)
 	if _, back := c.away(i); back.After(from) {
 		from = back
