@@ -18,7 +18,7 @@ const (
 	inflowGrowth, inflowDecay = 1.2, 0.95
 	// The inflow's worth of inflowBurst may pass at once.
 	inflowBurst = 5 * TickInterval
-	// A command for at most fewRecipients need not wait, unless such commands have overdrawn the credit by a part.
+	// A command for at most fewRecipients need not wait, unless such commands have overdrawn the credit by a part, or a second.
 	fewRecipients = 64
 	// A part that has waited for longestHold is answered retry_later, which shows its sender that the edge lives.
 	longestHold = time.Second
@@ -79,7 +79,7 @@ func (g *partGate) admits(cmd *command) bool {
 	if g.backlog.Rate == 0 {
 		return true
 	}
-	admitted := g.credit > 1 || cmd.listed <= fewRecipients && g.credit > -2*wire.MaxPartRecipients
+	admitted := g.credit > 1 || cmd.listed <= fewRecipients && g.credit > -min(2*wire.MaxPartRecipients, g.backlog.Rate)
 	if admitted {
 		g.credit -= float64(cmd.recipients)
 	}

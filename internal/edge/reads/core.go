@@ -19,6 +19,7 @@ import (
 	"container/heap"
 	"container/list"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -68,7 +69,7 @@ type Config struct {
 	// AnswerBytes is about the size of an answer, and half that of one to a reader
 	// that is far behind. 0 means 1 MiB, which is the most.
 	AnswerBytes int
-	// WakeRate is how many gateways it wakes a second before it has learnt what the cluster can serve. 0 means 8,000.
+	// WakeRate bounds the gateways that it wakes in a second, so that a simulation needs few. 0 leaves that to what the cluster can serve.
 	WakeRate float64
 }
 
@@ -129,7 +130,7 @@ type Core struct {
 // New returns a core that knows of no replica until Tick.
 func New(config Config, host Host) *Core {
 	config.FeedBytes, config.AnswerBytes = cmp.Or(config.FeedBytes, 32<<20), cmp.Or(config.AnswerBytes, usualAnswer)
-	c := &Core{config: config, host: host, wakeRate: newWakeRate(cmp.Or(config.WakeRate, firstWakeRate))}
+	c := &Core{config: config, host: host, wakeRate: newWakeRate(cmp.Or(config.WakeRate, math.Inf(1)))}
 	c.replicas.shunned, c.replicas.mutes = make([]time.Duration, wire.MaxReplicas), make([]mute, wire.MaxReplicas)
 	c.replicas.turn = int(config.Seed % uint64(config.Replicas))
 	c.scans = scans{

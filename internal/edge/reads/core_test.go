@@ -179,6 +179,7 @@ type client struct {
 	fetch            wire.Fetch
 	waiting          *Answer
 	stalled, dropped bool
+	gateway          bool
 	rate             int           // bytes a second that its link carries; 0 is any number
 	began            time.Duration // when its answer came
 	records          int
@@ -194,7 +195,7 @@ func (w *world) follow(prefix string, after wire.Commit) *client {
 
 func (c *client) ask() {
 	c.fetch.ID += 1 << 32
-	c.w.core.Ask(c.w.now, c.Client, &Request{Fetch: c.fetch})
+	c.w.core.Ask(c.w.now, c.Client, &Request{Fetch: c.fetch, Gateway: c.gateway})
 }
 
 func (c *client) Deliver(a *Answer) { c.waiting, c.began = a, c.w.now }

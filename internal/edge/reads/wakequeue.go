@@ -20,13 +20,13 @@ const (
 type Backlog struct {
 	Takes time.Duration // to send them all
 	Rate  float64       // a second
-	// senders has the flows, if that is LongBacklog or more.
-	senders map[uint64]bool
+	// Flows says which have some waiting, if that takes LongBacklog or more.
+	Flows map[uint64]bool
 }
 
 // PutsOff reports whether the backlog is long, and has wake-ups for a credential's writes.
 func (b *Backlog) PutsOff(credential []byte) bool {
-	return b.senders != nil && b.senders[xxh3.Hash(credential)]
+	return b.Flows != nil && b.Flows[FlowOfWrites(credential)]
 }
 
 // flowOf names the wake-ups that wait in one line: those of a fleet command, or of a credential's other writes.
@@ -34,8 +34,11 @@ func flowOf(r *wire.Record) uint64 {
 	if r.IsFleetCommand() {
 		return xxh3.Hash(r.Credential) ^ xxh3.Hash(r.Headers)
 	}
-	return xxh3.Hash(r.Credential)
+	return FlowOfWrites(r.Credential)
 }
+
+// FlowOfWrites names the latter.
+func FlowOfWrites(credential []byte) uint64 { return xxh3.Hash(credential) }
 
 // A sleeping is a listener or a reader that may be owed a wake-up. It can be in several flows, and the first to reach it wakes it.
 type sleeping interface {
@@ -112,9 +115,9 @@ func (c *Core) sendWakeUps() {
 func (c *Core) Backlog() Backlog {
 	b := Backlog{Takes: c.wakeRate.takes(c.wakeQueue.count), Rate: c.wakeRate.perSecond}
 	if b.Takes >= LongBacklog {
-		b.senders = make(map[uint64]bool, len(c.wakeQueue.flows))
+		b.Flows = make(map[uint64]bool, len(c.wakeQueue.flows))
 		for key, f := range c.wakeQueue.flows {
-			b.senders[key] = len(f.waiting) > 0
+			b.Flows[key] = len(f.waiting) > 0
 		}
 	}
 	return b

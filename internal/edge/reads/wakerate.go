@@ -12,23 +12,26 @@ const (
 	wakeBurst = 25 * time.Millisecond
 	// The trips of each rateReview change the rate once.
 	rateReview = 50 * time.Millisecond
-	// A trip is late if it takes tripSlack more than usual, and half as long again.
-	tripSlack = 10 * time.Millisecond
-	// Late trips cut the rate by rateCut. Gateways answer only after a round trip, so the next cut waits for cutShows.
-	rateCut  = 0.8
-	cutShows = 150 * time.Millisecond
-	// After a cut, each review lets the rate grow by growthStep more than the last, up to mostGrowth.
-	growthStep, mostGrowth = 0.01, 0.12
+	// A trip is late if it takes tripSlack more than usual, and half as long again. It is prompt within promptShare of that slack.
+	tripSlack, promptShare = 10 * time.Millisecond, 0.4
+	// Gateways answer only after a round trip, so trips show the rate of up to echoReviews ago. Late ones in two
+	// reviews in a row cut the rate to rateCut of that. One alone only brakes, since a disk may have paused.
+	echoReviews, rateCut = 4, 0.9
+	// Each review with prompt trips lets the rate grow by growthStep more than the last, up to mostGrowth. Others allow wary growth.
+	growthStep, mostGrowth, waryGrowth = 0.004, 0.12, 0.01
 	// While no wake-up waits, each review takes the rate by one part in idleParts back to the first.
 	idleParts = 64
 )
 
-// A wakeRate says how many gateways may be woken.
+// A wakeRate says how many gateways may be woken. Its rates are for a second.
 type wakeRate struct {
-	first, perSecond float64
-	growth           float64
-	credit           float64 // wake-ups
-	creditedAt       time.Duration
+	first, most float64
+	perSecond   float64
+	past        [echoReviews]float64 // perSecond after the last reviews, oldest first
+	growth      float64
+	lateness    float64 // of the last review's trips, as a multiple of their slack
+	credit      float64 // wake-ups
+	creditedAt  time.Duration
 
 	barriers, permits trips
 	reviewAt, cutAt   time.Duration
@@ -36,14 +39,22 @@ type wakeRate struct {
 	limitedAt         time.Duration // when one last did, or 0
 }
 
-func newWakeRate(first float64) wakeRate {
-	return wakeRate{first: first, perSecond: first, growth: mostGrowth, credit: 1 + first*wakeBurst.Seconds(), cutAt: -cutShows}
+func newWakeRate(most float64) wakeRate {
+	first := min(firstWakeRate, most)
+	w := wakeRate{first: first, most: most, perSecond: first, growth: mostGrowth, credit: 1 + first*wakeBurst.Seconds()}
+	for i := range w.past {
+		w.past[i] = first
+	}
+	return w
 }
+
+func (w *wakeRate) least() float64 { return w.first / leastRatePart }
 
 // allows reports whether another wake-up may leave.
 func (w *wakeRate) allows(now time.Duration) bool {
 	if now > w.creditedAt {
-		w.credit = min(w.credit+w.perSecond*(now-w.creditedAt).Seconds(), 1+w.perSecond*wakeBurst.Seconds())
+		braked := max(w.least(), w.perSecond/max(1, w.lateness)) // which lets what has queued up drain
+		w.credit = min(w.credit+braked*(now-w.creditedAt).Seconds(), 1+braked*wakeBurst.Seconds())
 		w.creditedAt = now
 	}
 	if w.credit < 1 {
@@ -66,18 +77,21 @@ func (w *wakeRate) review(now time.Duration) {
 	if now < w.reviewAt {
 		return
 	}
-	least := w.first / leastRatePart
-	blameless := !w.limited || w.perSecond <= least
-	barriersLate, permitsLate := w.barriers.review(now, blameless), w.permits.review(now, blameless)
+	blameless, wasLate := !w.limited || w.perSecond <= w.least(), w.lateness > 1
+	w.lateness = max(w.barriers.review(now, blameless), w.permits.review(now, blameless))
 	switch {
 	case !w.limited:
 		w.perSecond, w.growth = w.perSecond+(w.first-w.perSecond)/idleParts, min(w.growth+growthStep, mostGrowth)
-	case !barriersLate && !permitsLate:
-		w.perSecond, w.growth = w.perSecond*(1+w.growth), min(w.growth+growthStep, mostGrowth)
-	case now-w.cutAt >= cutShows:
-		w.perSecond, w.growth, w.cutAt = max(least, w.perSecond*rateCut), growthStep, now
+	case w.lateness <= 1:
+		if w.growth = min(w.growth+growthStep, mostGrowth); w.lateness > promptShare {
+			w.growth = min(w.growth, waryGrowth)
+		}
+		w.perSecond = min(w.perSecond*(1+w.growth), w.most)
+	case wasLate && now-w.cutAt >= echoReviews*rateReview:
+		w.perSecond, w.growth, w.cutAt = max(w.least(), min(w.perSecond, w.past[0])*rateCut), 0, now
 	}
-	w.reviewAt, w.limited = now+rateReview, false
+	copy(w.past[:], w.past[1:])
+	w.past[echoReviews-1], w.reviewAt, w.limited = w.perSecond, now+rateReview, false
 }
 
 // trips times one kind of request to the primary, of which one is under way at a time.
@@ -95,9 +109,9 @@ func (t *trips) end(now time.Duration) {
 	t.underWay, t.sum, t.count = false, t.sum+now-t.began, t.count+1
 }
 
-// review reports whether the trips since the last one were late. If wake-ups are blameless, it gets used to
+// review returns the lateness of the trips since the last one. If wake-ups are blameless, it gets used to
 // longer ones, as after the primary has moved to another site.
-func (t *trips) review(now time.Duration, blameless bool) (late bool) {
+func (t *trips) review(now time.Duration, blameless bool) (lateness float64) {
 	took := t.sum / time.Duration(max(1, t.count))
 	switch {
 	case t.count == 0:
@@ -111,5 +125,5 @@ func (t *trips) review(now time.Duration, blameless bool) (late bool) {
 	if t.sum, t.count = 0, 0; t.underWay && t.usual != 0 {
 		took = max(took, now-t.began)
 	}
-	return took > t.usual+max(tripSlack, t.usual/2)
+	return float64(took-t.usual) / float64(max(tripSlack, t.usual/2))
 }

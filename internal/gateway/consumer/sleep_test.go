@@ -48,6 +48,7 @@ type field struct {
 	batches int
 	replies int // that the edges have sealed
 
+	short      bool           // the edges know wire.Await
 	losesQuiet bool           // the network loses quiet registrations
 	listens    map[string]int // that have arrived, by edge and ID
 }
@@ -209,7 +210,8 @@ func (f *field) open(s *flow, datagram []byte, overhead int) {
 }
 
 func (f *field) serve(s *flow, frame wire.Frame, reply func([]byte)) {
-	var listen wire.Listen
+	var listen wire.Await
+	var have wire.Have
 	var m wire.Collect
 	wait := func(key string, d time.Duration, end func()) {
 		f.waiting[key] = &end
@@ -235,16 +237,26 @@ func (f *field) serve(s *flow, frame wire.Frame, reply func([]byte)) {
 		f.ring = f.ring.Draw(f.unix(), f.fill)
 		ticket.Sealed, ticket.End = f.ring.Issue(f.unix(), &holder, &f.keys, f.fill)
 		reply(ticket.Append(nil))
-	case frame.Type() == wire.TypeListen && listen.Decode(frame.Body()) == nil:
+	case frame.Type() == wire.TypeHave && have.Decode(frame.Body()) == nil:
+		f.listens[fmt.Sprint(s.edge, have.ID, "has")] = int(have.After)
+	case f.short && frame.Type() == wire.TypeAwait && listen.Decode(frame.Body()) == nil:
+		if f.listens[fmt.Sprint(s.edge, listen.ID)]++; !listen.Quiet || listen.After < f.last {
+			reply((&wire.News{Result: wire.OK, Registered: listen.After >= f.last, Newest: f.last, Seen: true, Short: true}).Append(nil))
+		}
+		if m.After, m.Prefix = listen.After, listen.Prefix; listen.After == f.last {
+			wait(fmt.Sprint(s.edge, listen.ID), time.Duration(listen.Seconds)*time.Second, deliver)
+		}
+	case frame.Type() == wire.TypeListen && listen.Listen.Decode(frame.Body()) == nil:
+		short := f.short && listen.Standby
 		key := fmt.Sprint(s.edge, listen.ID)
 		if listen.Quiet && f.losesQuiet {
 			return
 		}
 		if f.listens[key]++; !listen.Quiet || listen.After < f.last {
-			reply((&wire.News{Result: wire.OK, Registered: listen.After >= f.last, Newest: f.last, Seen: true}).Append(nil))
+			reply((&wire.News{Result: wire.OK, Registered: listen.After >= f.last, Newest: f.last, Seen: true, Short: short}).Append(nil))
 		}
 		end := func() {
-			news, listens := wire.News{Result: wire.OK, Newest: f.last, Seen: true, MayBeQuiet: true}, f.listens[key]
+			news, listens := wire.News{Result: wire.OK, Newest: f.last, Seen: true, MayBeQuiet: true, Short: short}, f.listens[key]
 			reply(news.Append(nil))
 			f.after(time.Second, func() {
 				if news.MayBeQuiet = false; f.losesQuiet && f.listens[key] == listens {
@@ -252,8 +264,20 @@ func (f *field) serve(s *flow, frame wire.Frame, reply func([]byte)) {
 				}
 			})
 		}
+		var standBy func()
+		standBy = func() {
+			f.after(time.Second, func() {
+				if f.listens[fmt.Sprint(s.edge, listen.ID, "has")] < int(f.last) {
+					end()
+				} else if f.waiting[key] == nil {
+					wait(key, time.Hour, standBy)
+				}
+			})
+		}
 		if life := time.Duration(listen.Seconds) * time.Second; listen.After > f.last {
 			f.after(life, end)
+		} else if listen.After == f.last && short {
+			wait(key, life, standBy)
 		} else if listen.After == f.last {
 			wait(key, life, end)
 		}
@@ -492,5 +516,48 @@ func TestForgedAnswersToChecksHideALostRegistrationOnlyForHours(t *testing.T) {
 	f.last++
 	if f.pass(150 * time.Minute); f.heard < f.last {
 		t.Error("the command has not come")
+	}
+}
+
+func TestAShortExchangeTakesOneWayAndOutlastsAnyTwoFrozenEdges(t *testing.T) {
+	for _, way := range []listen.Way{listen.ByTCP, listen.ByUDP} {
+		for pair := range 25 {
+			f := newField(t, way, 5, uint64(pair))
+			f.short = true
+			f.pass(time.Minute)
+			for range 3 {
+				replies := f.replies
+				if took := f.command(); took != oneWay || way == listen.ByUDP && f.replies != replies+1 {
+					t.Fatalf("in way %d a command took %v, and %d replies", way, took, f.replies-replies)
+				}
+			}
+			f.frozen[pair/5], f.frozen[pair%5] = true, true
+			if first, second := f.command(), f.command(); first > 2*time.Second || second != oneWay {
+				t.Errorf("in way %d, with the edges %v frozen, commands took %v and %v", way, f.frozen, first, second)
+			}
+		}
+	}
+}
+
+func TestWhatAnIdleListenerCostsWithALead(t *testing.T) {
+	for way, megabytes := range map[listen.Way]float64{listen.ByTCP: 2, listen.ByUDP: 2.2} {
+		f := newField(t, way, 5, 1)
+		f.short = true
+		f.pass(30 * day)
+		t.Logf("way %d: %.2f MB a month", way, float64(f.bytes)/1e6)
+		if spent, took := float64(f.bytes)/1e6, f.command(); spent > megabytes || took != oneWay {
+			t.Errorf("that is over %v MB, or a command then took %v", megabytes, took)
+		}
+	}
+}
+
+func TestABroughtRecordIsTakenOnlyFromThePlaceThatItWasReadFrom(t *testing.T) {
+	f := newField(t, listen.ByUDP, 3, 1)
+	f.short = true
+	f.pass(time.Minute)
+	l, frame := f.core.tracks[0], wire.Frame(new(wire.Delivery).Append(nil))
+	earlier := l.at.Place
+	if f.command(); l.adopt(f.now, frame, earlier) || !l.adopt(f.now, frame, l.at.Place) || l.adopt(f.now, frame, l.at.Place) {
+		t.Error("it takes one from an earlier place, none from its own, or one beside a read")
 	}
 }

@@ -8,7 +8,18 @@ import (
 // With Config.Short, the post at the edge to which errands go is the lead, if that edge knows how. Its wake-up is the record
 // itself (wire.Await). The others are standbys: they wake the gateway a moment later, unless it says that it has the record.
 
-func (l *Listener) mayLead(p *post) bool { return p.short && p.edge == l.edge && l.place.After != 0 }
+// A shortness is what a post's edge has last said of wire.News.Short.
+type shortness uint8
+
+const (
+	untold shortness = iota
+	isPlain
+	isShort
+)
+
+func (l *Listener) mayLead(p *post) bool {
+	return p.short == isShort && p.edge == l.edge && l.place.After != 0
+}
 
 // registration returns the frame with which a post registers.
 func (l *Listener) registration(p *post, m wire.Listen) wire.Message {
@@ -16,7 +27,7 @@ func (l *Listener) registration(p *post, m wire.Listen) wire.Message {
 		p.at = l.place
 		return &wire.Await{Listen: m, View: p.at.View, Accepted: p.at.Accepted, Size: l.paddedSize()}
 	}
-	m.Standby = l.config.Short && p.number < posts
+	m.Standby = l.config.Short && p.short != isPlain && p.number < posts
 	return &m
 }
 
@@ -26,7 +37,7 @@ func (l *Listener) tendLead(p *post) {
 	case p.state != registered || l.place.After == 0:
 	case leads != p.leads || leads && p.at != l.place:
 		p.state, p.due, p.every = unregistered, l.now, 0
-	case !leads && p.short && l.config.Way == ByUDP && p.at.After < l.after: // on a line, the wake-up costs no more than this
+	case !leads && p.short == isShort && l.config.Way == ByUDP && p.at.After < l.after: // on a line, the wake-up costs no more than this
 		p.at.After = l.after
 		l.send(p, p.edge, (&wire.Have{ID: l.id + uint32(p.number), After: l.after}).Append(nil))
 	}

@@ -135,7 +135,7 @@ func (l *Listener) Pass() *seal.Pass {
 func (l *Listener) SetPass(now time.Duration, pass seal.Pass) {
 	l.now, l.gotAt, l.doubted, l.sender = now, now, false, seal.NewSender(pass, l.config.Edges, l.config.Secret)
 	for i := range l.posts {
-		l.posts[i].short, l.posts[i].state, l.posts[i].due = false, unregistered, now // it could not open the replies to its old requests
+		l.posts[i].short, l.posts[i].state, l.posts[i].due = untold, unregistered, now // it could not open the replies to its old requests
 	}
 	l.endTrial(now)
 }
@@ -201,7 +201,7 @@ func (l *Listener) Receive(now time.Duration, line int, datagram []byte) Reply {
 	}
 	r := l.sender.Open(l.clock(), datagram)
 	if p := l.postAt(r.Edge); r.Kind == seal.Again && p != nil {
-		p.short = false // another version may have started there
+		p.short = untold // another version may have started there
 	}
 	switch {
 	case r.Kind == seal.Ignored:

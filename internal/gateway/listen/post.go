@@ -43,7 +43,7 @@ type post struct {
 	quiet      bool          // its latest one was
 	otherSlot  bool          // see slot
 
-	short bool       // its edge has said wire.News.Short
+	short shortness
 	leads bool       // its latest registration is a wire.Await
 	at    wire.Place // from which that waits
 }
@@ -151,7 +151,9 @@ func (l *Listener) answered(p *post, r *seal.Reply) (news News) {
 	case r.Frame.Type() != wire.TypeNews || m.Decode(r.Frame.Body()) != nil || m.Result != wire.OK:
 		l.fail(p)
 	default:
-		p.short = m.Short
+		if p.short = isPlain; m.Short {
+			p.short = isShort
+		}
 		l.told(p, &m, r.SentAt)
 		if !m.Registered || m.Seen {
 			news = News{m.Newest, m.Seen}
@@ -271,5 +273,5 @@ func (l *Listener) leave(p *post) {
 			e.due = l.now
 		}
 	}
-	p.state, p.dialled, p.sound, p.every, p.repeats, p.short = unregistered, false, false, 0, 0, false
+	p.state, p.dialled, p.sound, p.every, p.repeats, p.short = unregistered, false, false, 0, 0, untold
 }

@@ -14,6 +14,8 @@ type readSide struct {
 	proc  *process
 	core  *reads.Core
 	links []*readLink
+
+	vigils []*vigil // see wakeoracle.go
 }
 
 type readLink struct {
@@ -24,14 +26,17 @@ type readLink struct {
 func newReadSide(e *edgeHost) *readSide {
 	w := e.w
 	s := &readSide{e: e, proc: e.proc}
+	seed := w.rand.Uint64()
 	s.core = reads.New(reads.Config{
-		Replicas: w.plan.Replicas, Seed: w.rand.Uint64(), FeedBytes: pick(w.rand, 0, 0, 500), AnswerBytes: pick(w.rand, 0, 150, 600),
+		Replicas: w.plan.Replicas, Seed: seed, WakeRate: w.wakeRate(seed), FeedBytes: pick(w.rand, 0, 0, 500), AnswerBytes: pick(w.rand, 0, 150, 600),
 	}, s)
 	return s
 }
 
 func (s *readSide) tick() {
 	s.core.Tick(s.proc.Now(), s.e.core.Cluster(s.proc.Now()))
+	s.e.core.SetBacklog(s.proc.Now(), s.core.Backlog())
+	s.checkVigils()
 }
 
 // newClient is called at a client's first read.
@@ -66,8 +71,12 @@ func (s *readSide) Send(id reads.Link, frames []byte) {
 	if i < 0 {
 		down := func() { s.core.Down(s.proc.Now(), id) }
 		l := s.e.accept(id.Replica, func(f wire.Frame) {
+			fed := s.core.Stats().FeedBytes
 			if err := s.core.Frame(s.proc.Now(), id, slices.Clone(f)); err != nil {
 				w.failf("an edge refused records from replica %d: %v", id.Replica, err)
+			}
+			if s.core.Stats().FeedBytes > fed {
+				s.fed(f)
 			}
 		}, down)
 		i, s.links = len(s.links), append(s.links, &readLink{id, l})

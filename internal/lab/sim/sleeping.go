@@ -76,7 +76,7 @@ func (v *valve) act(a listen.Action) {
 	switch e := w.edges[a.Edge]; {
 	case a.Line == listen.UDP:
 		v.overUDP(e.proc, func() {
-			e.serveValve(datagrams.Route{}, a.Send, func(reply []byte) { v.overUDP(run, func() { v.receiveDatagram(listen.UDP, reply) }) })
+			e.serveValve(v, datagrams.Route{}, a.Send, func(reply []byte) { v.overUDP(run, func() { v.receiveDatagram(listen.UDP, reply) }) })
 		})
 	case a.Close:
 		v.lines[a.Line] = nil
@@ -90,7 +90,7 @@ func (v *valve) act(a listen.Action) {
 			if len(datagram) == 0 {
 				l.Send(datagram)
 			} else {
-				l.edge.serveValve(datagrams.Route{Line: l}, datagram, l.Send)
+				l.edge.serveValve(v, datagrams.Route{Line: l}, datagram, l.Send)
 			}
 		})
 	}
@@ -131,8 +131,18 @@ func (v *valve) receiveDatagram(line int, datagram []byte) {
 	v.drive()
 }
 
+// tapped returns the frame in a datagram of one of some tickets, or nil.
+func tapped(taps []*seal.Tap, datagram []byte) wire.Frame {
+	for _, tap := range taps {
+		if frame := tap.Frame(datagram); frame != nil {
+			return frame
+		}
+	}
+	return nil
+}
+
 // serveValve takes a valve's datagram, whose replies are to go to reply.
-func (e *edgeHost) serveValve(route datagrams.Route, datagram []byte, reply func([]byte)) {
+func (e *edgeHost) serveValve(v *valve, route datagrams.Route, datagram []byte, reply func([]byte)) {
 	w, d, run := e.w, &e.desk, e.proc
 	if d.readers == nil {
 		d.toValves = map[uint64]func([]byte){}
@@ -144,12 +154,18 @@ func (e *edgeHost) serveValve(route datagrams.Route, datagram []byte, reply func
 			})
 		}, func(t seal.Term) bool { return d.ring.Honours(w.unix(), t) })
 	}
-	d.toValves[seal.EchoOf(datagram)] = reply
+	echo, side, taps := seal.EchoOf(datagram), e.reads, v.taps
+	d.toValves[echo] = func(datagram []byte) {
+		side.replied(echo, tapped(taps, datagram))
+		reply(datagram)
+	}
 	var a datagrams.Arrival
 	a.Open(d.ring, w.unix(), route, slices.Clone(datagram))
 	d.Receive(run.Now(), w.unix(), &a)
 	for _, read := range d.TakeReads() {
-		d.readers.Start(run.Now(), read)
+		if frame := tapped(taps, datagram); frame != nil {
+			side.startRead(v, echo, frame, read)
+		}
 	}
 	e.flush()
 }

@@ -153,3 +153,40 @@ func TestARestartedEdgeTellsAValveThatItMayHaveMissedACommand(t *testing.T) {
 		c.dialledAt = 0
 	})
 }
+
+func TestPacingLosesNoWakeUpAndPutsTheSenderOff(t *testing.T) {
+	t.Parallel()
+	p := calmPlan()
+	p.Edges, p.ClockRate = 3, 1
+	script(t, p, func(w *World, _ []*machine) {
+		w.wakeRateOfStory = 2
+		for _, e := range w.edges {
+			e.crash()
+			e.start()
+		}
+		c := w.sleepingValves()
+		for range mostOrders / 2 {
+			c.send(0)
+			w.runFor(200 * ms)
+		}
+		w.runFor(300 * ms)
+		last := c.orders[len(c.orders)-1].recipients[valveCount-1]
+		w.expect(last.commit == 0, "the control room was put off")
+		w.until("the last command is heard", func() bool { return last.had })
+	})
+}
+
+func TestACommandIsBroughtByOneEdgeAndTheOthersAreToldSo(t *testing.T) {
+	t.Parallel()
+	p := calmPlan()
+	p.Edges, p.ClockRate = 3, 1
+	script(t, p, func(w *World, _ []*machine) {
+		c := w.sleepingValves()
+		for range 3 {
+			brought, told := w.Paths["sleep: a command is brought"], w.Paths["sleep: a standby is told"]
+			c.requireHeardWithin(2 * time.Second)
+			w.expect(w.Paths["sleep: a command is brought"] == brought+3, "each valve that registers was brought its command")
+			w.expect(w.Paths["sleep: a standby is told"] == told+2, "the valve that is woken by UDP told its other two edges")
+		}
+	})
+}

@@ -42,31 +42,32 @@ type World struct {
 	self  *process // runs what no fault can stop
 	Result
 
-	strays       int // writes so far that nobody may read
-	healed       bool
-	mqttClients  int // how many to start
-	mqttFinished bool
-	jumped       time.Duration // the replicas' and edges' monotonic clocks, in all
-	network      network
-	enduring     enduring
-	air          air
-	machines     []*machine
-	edges        []*edgeHost
-	devices      []*device
-	consumers    []*follower
-	mqtt         []*mqttClient
-	expiries     expiries
-	controlRoom  *controlRoom // nil in most runs
-	kafka        *kafkaGroup  // nil in most runs
-	prober       *prober      // nil if there is no consumer
-	crew         *crew        // nil in most runs
-	cluster      *cluster     // all the groups
-	index        int          // among the groups
-	oracle       *oracle
-	backup       []*vfs.Mem // of every disk: see restore.go
-	resizes      bool       // it is resized at random
-	casts        []*cast    // by lineup; none until the group is first resized
-	moves        []*move
+	strays          int // writes so far that nobody may read
+	healed          bool
+	mqttClients     int // how many to start
+	mqttFinished    bool
+	jumped          time.Duration // the replicas' and edges' monotonic clocks, in all
+	network         network
+	enduring        enduring
+	air             air
+	machines        []*machine
+	edges           []*edgeHost
+	devices         []*device
+	consumers       []*follower
+	mqtt            []*mqttClient
+	expiries        expiries
+	controlRoom     *controlRoom // nil in most runs
+	wakeRateOfStory float64      // see wakeRate
+	kafka           *kafkaGroup  // nil in most runs
+	prober          *prober      // nil if there is no consumer
+	crew            *crew        // nil in most runs
+	cluster         *cluster     // all the groups
+	index           int          // among the groups
+	oracle          *oracle
+	backup          []*vfs.Mem // of every disk: see restore.go
+	resizes         bool       // it is resized at random
+	casts           []*cast    // by lineup; none until the group is first resized
+	moves           []*move
 }
 
 // Run simulates one seed. If trace is not nil, the run tells its story there.

@@ -1,0 +1,98 @@
+package edge
+
+import (
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/edge/reads"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// sendFleet sends every part of a command.
+func (c *client) sendFleet(id string, total int) {
+	for first := 0; first < total; first += wire.MaxPartRecipients {
+		part := wire.FleetPart{
+			Total: uint32(total), First: uint32(first), Count: uint16(min(total-first, wire.MaxPartRecipients)), Topic: wire.Template{Before: []byte("commands/")},
+		}
+		for range part.Count {
+			part.Names = wire.AppendText(part.Names, "valve")
+		}
+		c.send((&wire.FleetRequest{Op: wire.FleetSend, ID: []byte(id), Part: part}).Append(nil))
+	}
+}
+
+func (w *world) sender(name string) *client {
+	return w.open(Identity{Name: name, Role: Gateway, Speaks: wire.Format5}, StreamTerms)
+}
+
+// passWith lets time pass while the read side has a backlog.
+func (w *world) passWith(d time.Duration, backlog reads.Backlog) {
+	for end := w.now + d; w.now < end; w.settle() {
+		w.pass(TickInterval)
+		w.core.SetBacklog(w.now, backlog)
+	}
+}
+
+// putOff counts the answers that say so.
+func (c *client) putOff() (count int) {
+	for _, frame := range c.frames {
+		var a wire.FleetAnswer
+		count += int(wire.Flag(a.Decode(frame.Body()) == nil && a.Result == wire.RetryLater && string(a.Data) == WhyPutOff, 1))
+	}
+	return count
+}
+
+func TestPartsPassAtTheRateOfWakeUpsWhileThoseWaitAndQuicklyOtherwise(t *testing.T) {
+	t.Parallel()
+	const parts, rate = 64, 20_480
+	for takes, want := range map[time.Duration][2]int{0: {parts, parts}, reads.LongBacklog / 2: {4, 7}, reads.LongBacklog: {0, 0}} {
+		w, backlog := newWorld(t, 8, Config{}), reads.Backlog{Takes: takes, Rate: rate}
+		w.passWith(time.Second, backlog)
+		a, b := w.sender("a"), w.sender("b")
+		a.sendFleet("shed", parts/2*wire.MaxPartRecipients)
+		b.sendFleet("shed", parts/2*wire.MaxPartRecipients)
+		w.passWith(time.Second/2, backlog)
+		if passed := len(a.frames) + len(b.frames); passed < want[0] || passed > want[1] || a.putOff()+b.putOff() > 0 {
+			t.Errorf("with a backlog of %v, %d parts pass in half a second, want %v", takes, passed, want)
+		}
+		w.core.Closed(w.now, b.conn)
+		if w.passWith(longestHold, backlog); len(a.frames) != parts/2 || (a.putOff() > 0) != (takes > 0) {
+			t.Errorf("with a backlog of %v, a sender has %d answers, of which %d put it off", takes, len(a.frames), a.putOff())
+		}
+		w.requireIdle()
+	}
+}
+
+func TestASmallCommandPassesALargeOneOfTheSameSender(t *testing.T) {
+	t.Parallel()
+	w, long := newWorld(t, 8, Config{}), reads.Backlog{Takes: reads.LongBacklog, Rate: 8000}
+	w.passWith(time.Second, long)
+	large, middling, small := w.sender("room"), w.sender("room"), w.sender("room")
+	large.sendFleet("large", 32*wire.MaxPartRecipients)
+	middling.sendFleet("middling", 500)
+	small.sendFleet("small", 1)
+	if w.settle(); len(small.frames) != 1 || len(middling.frames)+len(large.frames) > 0 {
+		t.Fatalf("they have %d, %d and %d answers", len(large.frames), len(middling.frames), len(small.frames))
+	}
+	if w.passWith(2*TickInterval, reads.Backlog{Takes: reads.LongBacklog * 3 / 4, Rate: 8000}); len(middling.frames) != 1 || len(large.frames) > 0 {
+		t.Errorf("once there is room they have %d and %d answers", len(large.frames), len(middling.frames))
+	}
+}
+
+func TestOnlyTheWriterWhoseCommandsWaitIsPutOff(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 8, Config{})
+	room, meter := w.registered("room"), w.registered("meter")
+	w.core.SetBacklog(w.now, reads.Backlog{Takes: reads.LongBacklog, Rate: 8000, Flows: map[uint64]bool{reads.FlowOfWrites([]byte("room")): true}})
+	room.submit(1)
+	meter.submit(1)
+	w.settle()
+	if a, b := room.answers(), meter.answers(); len(a) != 1 || a[0].Result != wire.RetryLater || len(b) != 1 || b[0].Result != wire.OK || w.core.Stats(w.now).PutOff != 1 {
+		t.Fatalf("they are answered %+v and %+v", a, b)
+	}
+	w.passWith(time.Second, reads.Backlog{Rate: 8000})
+	room.submit(1)
+	if w.settle(); room.answers()[0].Result != wire.OK {
+		t.Error("it is still put off")
+	}
+}
