@@ -17,6 +17,8 @@ const (
 	// Gateways answer only after a round trip, so trips show the rate of up to echoReviews ago. Late ones in two
 	// reviews in a row cut the rate to rateCut of that. One alone only brakes, since a disk may have paused.
 	echoReviews, rateCut = 4, 0.9
+	// Trips that are still late after braking for drainTime have another cause.
+	drainTime = time.Second
 	// Each review with prompt trips lets the rate grow by growthStep more than the last, up to mostGrowth. Others allow wary growth.
 	growthStep, mostGrowth, waryGrowth = 0.004, 0.12, 0.01
 	// While no wake-up waits, each review takes the rate by one part in idleParts back to the first.
@@ -35,6 +37,7 @@ type wakeRate struct {
 
 	barriers, permits trips
 	reviewAt, cutAt   time.Duration
+	onTimeAt          time.Duration
 	limited           bool          // a wake-up has waited since the last review
 	limitedAt         time.Duration // when one last did, or 0
 }
@@ -77,7 +80,11 @@ func (w *wakeRate) review(now time.Duration) {
 	if now < w.reviewAt {
 		return
 	}
-	blameless, wasLate := !w.limited || w.perSecond <= w.least(), w.lateness > 1
+	wasLate := w.lateness > 1
+	if !wasLate {
+		w.onTimeAt = now
+	}
+	blameless := !w.limited || now-w.onTimeAt > drainTime
 	w.lateness = max(w.barriers.review(now, blameless), w.permits.review(now, blameless))
 	switch {
 	case !w.limited:
