@@ -149,7 +149,7 @@ func TestTheRateFindsWhatAClusterCanServe(t *testing.T) {
 func TestTheRateRecoversWhenThePrimaryHasMovedFurtherAway(t *testing.T) {
 	w := newWakeRate(math.Inf(1))
 	w.barriers.usual = time.Millisecond
-	for now := time.Duration(0); now < 5*time.Second; {
+	for now := time.Duration(0); now < 10*time.Second; {
 		w.barriers.begin(now)
 		for now += 60 * time.Millisecond; w.allows(now); {
 			w.credit--
