@@ -59,7 +59,7 @@ func (c *Commands) Run(ctx context.Context) {
 	var serving sync.WaitGroup
 	defer serving.Wait()
 	serving.Go(func() { c.Lines.Run(ctx) })
-	for {
+	for refused := uint64(0); ; {
 		select {
 		case <-ctx.Done():
 			return
@@ -67,7 +67,11 @@ func (c *Commands) Run(ctx context.Context) {
 		}
 		p := c.door.parcels.Get().(*datagrams.Parcel)
 		list := c.takeUnstarted() // before the relay reads its clock, so that none is dated before its arrival
-		c.relay.With(func(now time.Duration, _ *reads.Core) {
+		c.relay.With(func(now time.Duration, core *reads.Core) {
+			if before := refused; before != c.door.refused.count.Load() {
+				refused = c.door.refused.count.Load()
+				core.InterfaceFull(now)
+			}
 			for _, read := range list {
 				c.readers.Start(now, read)
 			}

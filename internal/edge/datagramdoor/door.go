@@ -18,6 +18,7 @@ import (
 	"corvale.example/harrowgate/internal/edge/datagrams"
 	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/edge/recall"
+	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -40,7 +41,8 @@ type Door struct {
 	hub           *hub.Hub // of the first group
 	layout        atomic.Pointer[layout]
 	sockets       []*socket
-	stop, stopped *os.File // the ends of a pipe: closing the first wakes the readers
+	outlets       []*socket // send the replies, unless there are none
+	stop, stopped *os.File  // the ends of a pipe: closing the first wakes the readers
 	drops         drops
 	commands      *Commands
 
@@ -48,10 +50,11 @@ type Door struct {
 
 	keys *datagrams.Keyring
 
-	turn            atomic.Uint32 // chooses the socket that sends
-	parcels, drafts sync.Pool
-	outflow         outflow
-	sent            atomic.Uint64 // replies
+	turn                     atomic.Uint32 // chooses the socket that sends
+	parcels, drafts, batches sync.Pool
+	outflow                  outflow
+	refused                  refused
+	sent                     atomic.Uint64 // replies
 }
 
 // A counter is the part of a door that serves one group, by that group's clock.
@@ -77,9 +80,10 @@ func New(cluster [16]byte, secret [32]byte, hubs ...*hub.Hub) *Door {
 	}
 	d.layout.Store(first)
 	d.Rotation = func() datagrams.Rotation { return nil }
-	d.outflow.spawn = d.hub.Workers.Go
+	d.outflow.spawn, d.refused.spawn, d.refused.offer = d.hub.Workers.Go, d.hub.Workers.Go, d.transmit
 	d.parcels.New = func() any { return new(datagrams.Parcel) }
-	d.drafts.New = func() any { return newBatch() }
+	d.drafts.New = func() any { return new(draft) }
+	d.batches.New = func() any { return newBatch() }
 	return d
 }
 
@@ -114,6 +118,7 @@ func (d *Door) Run(ctx context.Context) {
 			ticks.Next()
 			d.countDrops()
 			now := watch.Elapsed()
+			short.refused = d.refused.count.Load()
 			short.tick(now, d.sent.Load(), d.hub.Behind())
 			d.outflow.smooth.Store(now < short.smoothUntil)
 			for _, c := range d.counters() {
@@ -174,46 +179,59 @@ func (c *counter) sendInBatches(p *datagrams.Parcel, start func(replies int, sen
 	}
 }
 
+// A draft is the memory in which a batch of replies is sealed.
+type draft struct {
+	letters [batchSize]letter
+	space   [batchSize * seal.MaxDatagram]byte
+}
+
 func (c *counter) send(p *datagrams.Parcel, from, to int) {
 	d := c.door
-	out, unix := d.drafts.Get().(*batch), c.unix()
+	out, unix := d.drafts.Get().(*draft), c.unix()
 	defer d.drafts.Put(out)
 	d.sent.Add(uint64(to - from))
-	count := 0
+	letters, space := out.letters[:0], out.space[:]
 	for i := from; i < to; i++ {
-		switch datagram, route := p.Append(out.buffer(count)[:0], i, unix, random); {
+		switch datagram, route := p.Append(space[:0], i, unix, random); {
 		case route.Line != nil:
 			route.Line.Send(datagram)
 		case p.KeptFor(i) > 0:
 			ends := recall.Ends{Edge: netip.AddrPortFrom(route.Edge, 0), Client: route.Gateway}
 			d.Listeners.Registered(recall.Listener{Ends: ends, Dismissal: datagram}, unix+uint32(p.KeptFor(i).Seconds()))
 		default:
-			out.address(count, datagram, route)
-			count++
+			letters, space = append(letters, letter{datagram: datagram, route: route}), space[len(datagram):]
 		}
 	}
-	d.transmit(out, count)
+	d.refused.send(letters)
 }
 
 // Dismiss sends a listener of an earlier run of the edge the reply that ends its registration.
 func (d *Door) Dismiss(l recall.Listener) {
-	out := d.drafts.Get().(*batch)
-	defer d.drafts.Put(out)
 	route := datagrams.Route{Gateway: l.Client}
 	if from := l.Edge.Addr(); !from.IsUnspecified() {
 		route.Edge = from
 	}
-	out.address(0, append(out.buffer(0)[:0], l.Dismissal...), route)
-	d.transmit(out, 1)
+	d.refused.send([]letter{{datagram: l.Dismissal, route: route}})
 }
 
-func (d *Door) transmit(out *batch, count int) {
-	if count == 0 || len(d.sockets) == 0 {
-		return
+// transmit is refused.offer.
+func (d *Door) transmit(letters []letter) int {
+	senders := d.outlets
+	if len(senders) == 0 {
+		senders = d.sockets
+	}
+	if len(letters) == 0 || len(senders) == 0 {
+		return len(letters)
+	}
+	out := d.batches.Get().(*batch)
+	defer d.batches.Put(out)
+	for i := range letters {
+		out.address(i, letters[i].datagram, letters[i].route)
 	}
 	// All the sockets have the same port, and senders that share one contend in the kernel.
-	s := d.sockets[int(d.turn.Add(1)%uint32(len(d.sockets)))]
-	if err := s.transmit(out, count); err != nil && !errors.Is(err, net.ErrClosed) {
+	done, err := senders[int(d.turn.Add(1)%uint32(len(senders)))].transmit(out, len(letters))
+	if err != nil && !errors.Is(err, net.ErrClosed) {
 		d.hub.Sparse.Warn("cannot send a datagram", "error", err)
 	}
+	return done
 }

@@ -18,13 +18,14 @@ const (
 	// Thrift rises by thriftStep with each sample that shows a shortage, and falls by one after each thriftLasts without.
 	thriftStep  = 3
 	thriftLasts = time.Second
-	// Bursts of replies are spread out for smoothFor after the machine has dropped packets.
+	// Bursts of replies are spread out for smoothFor after a driver has dropped packets.
 	smoothFor = 10 * time.Second
 )
 
-// A shortage follows whether the edge's machine drops the packets that it sends, or lacks processor time.
+// A shortage follows whether the edge's machine drops or refuses the packets that it sends, or lacks processor time.
 type shortage struct {
 	machine dropCount
+	refused uint64 // the replies so far that have had to wait for the interface
 
 	thrift      edge.Thrift
 	changedAt   time.Duration
@@ -32,7 +33,7 @@ type shortage struct {
 
 	// The present sample.
 	began         time.Duration
-	sent          uint64 // the count when it began
+	sent, waited  uint64 // the counts of all replies, and of the refused, when it began
 	ticks, behind int    // and how many of those found requests waiting for a processor
 }
 
@@ -50,12 +51,12 @@ func (s *shortage) tick(now time.Duration, sent uint64, behind bool) {
 		s.smoothUntil = now + smoothFor
 	}
 	switch {
-	case drops || busy && s.behind == s.ticks:
+	case drops || busy && (s.behind == s.ticks || s.refused-s.waited > replies/noticedDrops):
 		s.thrift, s.changedAt = min(s.thrift+thriftStep, edge.MaxThrift), now
 	case s.thrift > 0 && now-s.changedAt >= thriftLasts:
 		s.thrift, s.changedAt = s.thrift-1, now
 	}
-	s.began, s.sent, s.ticks, s.behind = now, sent, 0, 0
+	s.began, s.sent, s.waited, s.ticks, s.behind = now, sent, s.refused, 0, 0
 }
 
 // A dropCount follows the machine's count of the packets that it could not send.

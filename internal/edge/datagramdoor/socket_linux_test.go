@@ -3,10 +3,12 @@ package datagramdoor
 import (
 	"log/slog"
 	"net"
+	"net/netip"
 	"testing"
 	"time"
 
 	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/edge/datagrams"
 	"corvale.example/harrowgate/internal/edge/hub"
 )
 
@@ -52,7 +54,7 @@ func exchange(t *testing.T, network string, own, dialled net.IP) {
 	nowhere.Gateway = (&net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}).AddrPort() // port 0 cannot be sent to
 	out.address(0, request, nowhere)
 	out.address(1, request, route)
-	if s.transmit(out, 2) == nil {
+	if _, err := s.transmit(out, 2); err == nil {
 		t.Error("a datagram to port 0 was sent")
 	}
 	must(gateway.SetReadDeadline(time.Now().Add(time.Minute)))
@@ -60,5 +62,32 @@ func exchange(t *testing.T, network string, own, dialled net.IP) {
 	n, err := gateway.Read(buf)
 	if must(err); string(buf[:n]) != "request" {
 		t.Errorf("the reply is %q", buf[:n])
+	}
+}
+
+// Loopback answers each datagram for a closed port with ICMP at once, which an outlet is told of at its next send.
+func TestGatewaysThatAreGoneCostNoOtherItsReply(t *testing.T) {
+	for _, address := range []string{"127.0.0.1:0", ":0"} {
+		d := newDoor()
+		if err := d.Listen(t.Context(), address); err != nil {
+			t.Fatal(err)
+		}
+		defer d.Close()
+		gateway, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer func() { _ = gateway.Close() }()
+		_ = gateway.SetReadDeadline(time.Now().Add(time.Minute))
+		own := gateway.LocalAddr().(*net.UDPAddr).AddrPort()
+		for i := range byte(100) {
+			gone := datagrams.Route{Gateway: netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 2 + i}), own.Port())}
+			d.refused.send([]letter{{datagram: []byte{i}, route: gone}})
+			d.refused.send([]letter{{datagram: []byte{i}, route: datagrams.Route{Gateway: own}}})
+			var got [1]byte
+			if _, err := gateway.Read(got[:]); err != nil || got[0] != i {
+				t.Fatalf("reply %d: %v, %v", i, got, err)
+			}
+		}
 	}
 }

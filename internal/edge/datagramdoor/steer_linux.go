@@ -1,13 +1,15 @@
 package datagramdoor
 
 import (
+	"errors"
+
 	"golang.org/x/sys/unix"
 
 	"corvale.example/harrowgate/internal/proto/seal"
 )
 
-// prioritySockets is how many more sockets the door opens, for priority credentials.
-const prioritySockets = 1
+// prioritySockets is how many more sockets the door opens, for priority credentials. It opens outletsEach for each ordinary one.
+const prioritySockets, outletsEach = 1, 1
 
 // steer has the kernel spread gateways evenly over the port's first sockets, and give priority credentials the next.
 // An edge that cannot read all datagrams then loses only ordinary ones.
@@ -21,4 +23,13 @@ func (s *socket) steer(ordinary int) error {
 		{Code: unix.BPF_RET | unix.BPF_A},
 	}
 	return unix.SetsockoptSockFprog(s.FD(), unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
+}
+
+// askForRefusals has a send fail if the interface's queue is full. The reports of ICMP's errors that come with this get no room.
+func (s *socket) askForRefusals() error {
+	family, err := unix.GetsockoptInt(s.FD(), unix.SOL_SOCKET, unix.SO_DOMAIN)
+	if family == unix.AF_INET6 {
+		err = unix.SetsockoptInt(s.FD(), unix.IPPROTO_IPV6, unix.IPV6_RECVERR, 1)
+	}
+	return errors.Join(err, unix.SetsockoptInt(s.FD(), unix.IPPROTO_IP, unix.IP_RECVERR, 1), unix.SetsockoptInt(s.FD(), unix.SOL_SOCKET, unix.SO_RCVBUF, 0))
 }

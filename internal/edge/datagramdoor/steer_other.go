@@ -2,6 +2,8 @@
 
 package datagramdoor
 
-const prioritySockets = 0
+const prioritySockets, outletsEach = 0, 0
 
 func (*socket) steer(int) error { return nil }
+
+func (*socket) askForRefusals() error { return nil }

@@ -15,6 +15,8 @@ type Route struct {
 	Gateway netip.AddrPort
 	Edge    netip.Addr // the address that was dialled, if the edge has several
 	Line    Line       // in place of both, if it came over TCP
+	// Priority is that of the gateway's credential. Arrival.Open sets it.
+	Priority bool
 }
 
 // A Line is a TCP connection that carries datagrams: see seal.LineMark.
@@ -66,6 +68,7 @@ func (a *Arrival) Open(ring *seal.Ring, unix uint32, route Route, datagram []byt
 		return
 	}
 	h := &a.sealed.Holder
+	route.Priority = h.Priority
 	a.identity = edge.Identity{
 		Name: h.Name, Role: edge.Gateway, Topics: h.Topics, Follow: h.Follow, Priority: h.Priority, Issued: h.Issued, Precedents: h.Precedents, Speaks: wire.Format2,
 	}

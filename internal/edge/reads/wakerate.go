@@ -17,6 +17,8 @@ const (
 	// Gateways answer only after a round trip, so trips show the rate of up to echoReviews ago. Late ones in two
 	// reviews in a row cut the rate to rateCut of that. One alone only brakes, since a disk may have paused.
 	echoReviews, rateCut = 4, 0.9
+	// A full interface, which trips may not show, counts as this lateness.
+	fullLateness = 1.5
 	// Trips that are still late after braking for drainTime have another cause.
 	drainTime = time.Second
 	// Each review with prompt trips lets the rate grow by growthStep more than the last, up to mostGrowth. Others allow wary growth.
@@ -37,6 +39,7 @@ type wakeRate struct {
 
 	barriers, permits trips
 	reviewAt, cutAt   time.Duration
+	fullUntil         time.Duration // see Core.InterfaceFull
 	onTimeAt          time.Duration
 	limited           bool          // a wake-up has waited since the last review
 	limitedAt         time.Duration // when one last did, or 0
@@ -86,6 +89,9 @@ func (w *wakeRate) review(now time.Duration) {
 	}
 	blameless := !w.limited || now-w.onTimeAt > drainTime
 	w.lateness = max(w.barriers.review(now, blameless), w.permits.review(now, blameless))
+	if now < w.fullUntil {
+		w.lateness = max(w.lateness, fullLateness)
+	}
 	switch {
 	case !w.limited:
 		w.perSecond, w.growth = w.perSecond+(w.first-w.perSecond)/idleParts, min(w.growth+growthStep, mostGrowth)
@@ -100,6 +106,9 @@ func (w *wakeRate) review(now time.Duration) {
 	copy(w.past[:], w.past[1:])
 	w.past[echoReviews-1], w.reviewAt, w.limited = w.perSecond, now+rateReview, false
 }
+
+// InterfaceFull reports that the edge's replies have had to wait for its network interface.
+func (c *Core) InterfaceFull(now time.Duration) { c.wakeRate.fullUntil = now + rateReview }
 
 // trips times one kind of request to the primary, of which one is under way at a time.
 type trips struct {
