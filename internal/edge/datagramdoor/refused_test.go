@@ -81,9 +81,11 @@ func TestRefusedRepliesAreKeptWithinLimits(t *testing.T) {
 		for range maxRefused + 5 {
 			n.reply("a")
 		}
+		n.mu.Lock()
 		if len(n.stacks[1]) != maxRefused {
 			t.Errorf("%d are kept", len(n.stacks[1]))
 		}
+		n.mu.Unlock()
 		time.Sleep(refusedLife)
 		n.reply("b")
 		n.expect(t, "")
