@@ -87,8 +87,37 @@ func (r *controlRoom) connect() (*client.Commander, error) {
 
 // within bounds one step, which concerns so many recipients.
 func (r *controlRoom) within(ctx context.Context, recipients int) (context.Context, context.CancelFunc) {
-	limit := r.ReachWithin * time.Duration(1+recipients/recipientsPerTimeout)
-	return context.WithTimeoutCause(ctx, limit, fmt.Errorf("the cluster has not done this within %v", limit))
+	return context.WithTimeoutCause(ctx, r.limit(recipients), lateError(r.limit(recipients)))
+}
+
+func (r *controlRoom) limit(recipients int) time.Duration {
+	return r.ReachWithin * time.Duration(1+recipients/recipientsPerTimeout)
+}
+
+func lateError(limit time.Duration) error {
+	return fmt.Errorf("the cluster has not done this within %v", limit)
+}
+
+// whileStoring is within for a send. Edges put a sender off while its gateways are slow, so the context lasts as long as parts are being stored.
+func (r *controlRoom) whileStoring(parent context.Context, recipients int, status func(context.Context) (client.CommandStatus, error)) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(parent)
+	limit := r.limit(recipients)
+	end, giveUp := time.Now().Add(limit), time.AfterFunc(limit, func() { cancel(lateError(limit)) })
+	go func() {
+		defer giveUp.Stop()
+		for unsent := recipients; ; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(r.ReachWithin / 2):
+			}
+			if s, err := status(ctx); err == nil && s.Unsent < unsent {
+				unsent = s.Unsent
+				giveUp.Reset(max(time.Until(end), r.ReachWithin))
+			}
+		}
+	}()
+	return ctx, func() { cancel(nil) }
 }
 
 // A commandReport is what the commands print.
@@ -203,7 +232,9 @@ func (r *controlRoom) send(cmd *cobra.Command, command client.Command) error {
 	if _, err := fmt.Fprintf(cmd.OutOrStdout(), format, command.ID); err != nil {
 		return fmt.Errorf("nothing was sent, since the id could not be printed: %w", err)
 	}
-	ctx, cancel := r.within(cmd.Context(), len(command.Recipients))
+	ctx, cancel := r.whileStoring(cmd.Context(), len(command.Recipients), func(ctx context.Context) (client.CommandStatus, error) {
+		return commander.Status(ctx, command.ID)
+	})
 	defer cancel()
 	status, err := commander.Send(ctx, command)
 	switch {

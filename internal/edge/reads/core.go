@@ -78,6 +78,7 @@ type Stats struct {
 	Readers   int    `json:"readers"`          // unanswered reads
 	Watched   int    `json:"watched_prefixes"` // that the edge follows
 	Listeners int    `json:"listeners"`        // registrations of gateways that wait to be woken
+	Leads     int    `json:"leads"`            // those that a record may be brought to
 	Unwoken   int    `json:"wake_ups_waiting"`
 	WakeRate  int    `json:"wake_rate"`  // that it allows, a second
 	HeldBytes int    `json:"read_bytes"` // for scans and answers not yet taken
@@ -359,6 +360,7 @@ func (c *Core) forgetHistory() {
 func (c *Core) Stats() Stats {
 	s := c.stats
 	s.Readers, s.Watched, s.HeldBytes, s.Barriers = len(c.timers), c.feed.watching(), c.held+c.slow.bytes, c.proof.asked
+	s.Leads = c.listeners.leads
 	s.Listeners, s.Unwoken, s.WakeRate = len(c.listeners.timers), c.wakeQueue.count+len(c.listeners.held), int(c.wakeRate.perSecond)
 	return s
 }

@@ -44,6 +44,13 @@ type lead struct {
 	expiry uint64
 }
 
+// endLead leaves a listener only ordinary wake-ups.
+func (ls *listeners) endLead(l *registered) {
+	if l.lead != nil {
+		l.lead, ls.leads = nil, ls.leads-1
+	}
+}
+
 // bring begins to read a lead's record, and reports whether it could.
 func (c *Core) bring(l *registered) bool {
 	own := l.lead

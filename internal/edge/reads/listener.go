@@ -73,6 +73,7 @@ type listeners struct {
 	byReader map[uint64]*registered // the newest
 	timers   listenerTimers         // has them all
 	held     fifo[heldWakeUp]
+	leads    int
 	closed   bool // see Dismiss
 }
 
@@ -94,6 +95,7 @@ func (c *Core) Listen(now time.Duration, r *Registration, waker Waker) {
 	// A revocation that has overtaken the request would never end a lead.
 	if l.standby = r.Standby; r.Lead.Bringer != nil && r.Lead.Revocations >= c.replicas.Revocations {
 		l.lead = &lead{Lead: r.Lead, listener: l, core: c, registeredAt: now, oneGroup: r.OneGroup}
+		ls.leads++
 	}
 	ls.add(l)
 	s.audience, c.stems.audience = max(s.audience, s.listeners), max(c.stems.audience, len(ls.timers))
@@ -183,7 +185,8 @@ func (l *registered) wakeIfOwed(c *Core) bool {
 	case c.bring(l):
 	case l.stem != nil && l.reliable && l.wakeUps < keptWakeUps:
 		c.stats.Woken++
-		l.news.Registered, l.after, l.wakeUps, l.owed, l.lead = true, l.news.Newest, l.wakeUps+1, false, nil
+		l.news.Registered, l.after, l.wakeUps, l.owed = true, l.news.Newest, l.wakeUps+1, false
+		c.listeners.endLead(l)
 		l.waker.Tell(l.news)
 	default:
 		c.wakeListener(l, l.news)
@@ -196,7 +199,8 @@ func (c *Core) wakeListener(l *registered, news wire.News) {
 	c.stats.Woken++
 	c.listeners.stopWaiting(l)
 	news.MayBeQuiet = news.Seen && !l.reliable
-	l.news, l.lead = news, nil
+	l.news = news
+	c.listeners.endLead(l)
 	c.repeatNews(l)
 }
 
@@ -279,7 +283,8 @@ func (ls *listeners) stopWaiting(l *registered) {
 
 func (ls *listeners) remove(l *registered) {
 	ls.stopWaiting(l)
-	l.owed, l.lead = false, nil
+	ls.endLead(l)
+	l.owed = false
 	heap.Remove(&ls.timers, int(l.timer))
 	switch newer := ls.byReader[l.reader]; {
 	case newer != l:

@@ -1,6 +1,10 @@
 package wire
 
 import (
+	"bytes"
+	"encoding/json"
+	"maps"
+	"os"
 	"reflect"
 	"testing"
 )
@@ -24,6 +28,24 @@ func FuzzListening(f *testing.F) {
 			}
 		}
 	})
+}
+
+// The vectors were not made by this package's encoders.
+func TestListeningVectors(t *testing.T) {
+	var all vectors
+	text, err := os.ReadFile("../../../docs/reference/listening-vectors.json")
+	if err != nil || json.Unmarshal(text, &all) != nil || len(all.Frames) == 0 {
+		t.Fatalf("the vectors are missing: %v", err)
+	}
+	for _, v := range all.Frames {
+		m := map[string]message{"listen": new(Listen), "news": new(News), "await": new(Await), "have": new(Have)}[v.Type]
+		err := m.Decode(Frame(v.Bytes).Body())
+		got := describe("", reflect.ValueOf(m).Elem()).(map[string]any)
+		maps.DeleteFunc(got, func(_ string, value any) bool { return value == false || value == 0.0 })
+		if err != nil || !reflect.DeepEqual(got, v.Fields) || !bytes.Equal(m.Append(nil), v.Bytes) {
+			t.Errorf("%s: decoded as %v (%v), and encoded as %x", v.Name, got, err, m.Append(nil))
+		}
+	}
 }
 
 func FuzzBriefAdvance(f *testing.F) {

@@ -1,8 +1,10 @@
 package main
 
 const (
-	edgeListener = "internal/edge/reads/listener.go"
-	edgeStem     = "internal/edge/reads/stem.go"
+	edgeListener  = "internal/edge/reads/listener.go"
+	edgeWakeQueue = "internal/edge/reads/wakequeue.go"
+	edgeLead      = "internal/edge/reads/lead.go"
+	edgeStem      = "internal/edge/reads/stem.go"
 )
 
 // sleepBugs leave a sleeping gateway without its command.
@@ -11,4 +13,12 @@ var sleepBugs = []bug{
 	{"sleep: a gateway is given only its newest command", "internal/edge/reads/excerpt.go", "rest[0]), previous", "rest[0]), previous&0"},
 	{"sleep: a gateway registers at two edges", "internal/gateway/listen/listen.go", "posts = 3", "posts = 2"},
 	{"sleep: a listener that is behind is registered", edgeListener, "m.Newest <= l.after && c.now < l.due", "c.now < l.due"},
+	{"pacing: the last wake-up of a queue is dropped", edgeWakeQueue, "q.count == 1 {", "q.count <= 2 {"},
+	{"pacing: a flow that has had its turn gets no other", edgeWakeQueue, "		s := f.waiting.pop()\n", "		s := f.waiting.pop()\n		q.count, f.waiting = q.count-len(f.waiting), nil\n"},
+	{"pacing: a wake-up that waits is not told of a newer record", edgeListener, "	l.news, l.owed = news, true", "	if !l.owed {\n		l.news, l.owed = news, true\n	}"},
+	{"pacing: a standby's wake-up is never queued", edgeLead, "h.listener.owed {", "h.listener.owed && false {"},
+	{"pacing: a reader's turn does not wake it", "internal/edge/reads/subscription.go", "if r.owed = false; owed {", "if r.owed = false; owed && false {"},
+	{"lead: a standby that is told of one record forgets the next", edgeLead, "l.owed = l.owed && l.news.Newest > l.after", "l.owed = false"},
+	{"lead: the time since the registration counts twice towards a command's life", edgeLead, "own.registeredAt+waited/driftShare)", "own.registeredAt-waited)"},
+	{"lead: a command is brought from beyond the gateway's place", edgeLead, "request.SetPlace(own.Place)", "request.SetPlace(own.Place.At(l.news.Newest - 1))"},
 }
