@@ -64,8 +64,6 @@ func newBatch() *batch {
 	return b
 }
 
-func (b *batch) buffer(i int) []byte { return b.slots[i].data[:] }
-
 // The offsets in a sockaddr_in or sockaddr_in6, and in an in_pktinfo.
 const (
 	portAt, address4At, address6At, scopeAt = 2, 4, 8, 24
