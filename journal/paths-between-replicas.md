@@ -58,6 +58,28 @@ A probe is one packet, 6.7 times a second. That adds 10 KB/s to each path, or 60
 In the same rig with three replicas, and with the fault at one machine or on one link between sites, no gap was over 0.4 s.
 One seed of the simulator in ten ends with such a fault at the primary's site, and allows a gap of 2.2 s.
 
+## When the fault moves
+
+Four seeds in about 125,000 had no commit for 2.4 to 2.8 s. In each, one site had lost packets for a while, and then the primary's site did. To see more, we forced that fault on every seed, at two replicas of five, with 20 or 40% loss.
+
+| rules, each with those above it | runs | p99 of the longest gap, s | over 1.5 s | over 2.2 s |
+|---|---|---|---|---|
+| None | 1,608 | 1.41 | 14 | 4 |
+| Fetch over steady paths. Among the hindered, the steady stand first. | 1,610 | 1.24 | 8 | 1 |
+| An unsteady replica stands last even without a doubt, and soon ends its candidacy. | 1,616 | 1.16 | 4 | 1 |
+| So does a candidate that hears of a newer log. | 3,269 | 1.09 | 10 | 2 |
+| Leave a checkpoint's source whose path has failed for longer than it worked. | 3,273 | 1.09 | 10 | 1 |
+
+The traces showed three causes.
+
+- **Doubts outlast their cause by up to 8 s.** So all five were hindered, and the rule above compared nothing. The lossy site's replicas had the newest logs, and kept raising the view on beats that were long out of date.
+- **A sound replica fetched from a lossy one.** Only the path towards the fetcher was judged, and only at that instant. Commits waited for that replica.
+- **A candidate with an older log waited for votes from the lossy site,** twice as long each time, while the one that could win waited for it.
+
+Our first guess was that voters should ignore a hindered candidate. That would strand it in a higher view, and does nothing for the last two causes. We did not build it.
+
+In the run that is left, the new primary had been starved of processor time a few seconds before, so its timeout was 1.2 s and it saw no stall. Judging paths without that allowance would depose primaries on every overloaded machine.
+
 ## What cannot be ridden out
 
 **A ring of one-way cuts.** Site A cannot send to B, B to C, nor C to A. TCP needs both directions, so no two sites have a connection, and no site has a quorum. That is three clean cuts, and no rule for elections can help.

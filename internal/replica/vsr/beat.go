@@ -106,7 +106,7 @@ func (r *Replica) beat() {
 		Head: r.offeredHead(), Acked: min(r.ackable(), r.backup.acked), Commit: r.commit, Checkpoint: r.saver.current,
 		Keep: r.meta.Keep, DigestOp: mark.op, Digest: mark.digest, Roster: r.logRoster(),
 		Far: r.backup.far, Stalled: r.diskStalled(), Roomless: r.roomless(), Done: r.done(), Asks: p.asks, Saving: !r.viewSaved(),
-		Proved: !r.member() && r.proved(), Probes: true, Unhindered: !r.hindered(), Doubts: r.paths.doubts(r.now),
+		Proved: !r.member() && r.proved(), Probes: true, Unhindered: !r.hindered() && !r.unsteady(), Doubts: r.paths.doubts(r.now),
 	}
 	if first, _, lacks := r.holeFrom(r.keep()); lacks {
 		m.LacksOld = first <= m.Checkpoint

@@ -317,6 +317,10 @@ func (r *Replica) watchCandidacy() {
 	if r.mode != standing {
 		return
 	}
+	newer := func(i int) bool { return r.isLiveMember(i) && r.peers[i].Able && r.log.head().Stamp().Before(r.peers[i].Head) }
+	if r.outreached() || r.count(newer) > 0 {
+		e.deadline = min(e.deadline, r.now+r.timeout()+r.quorumTrip()) // a better candidate waits for this one
+	}
 	saving := func(i int) bool { return r.live(i) && r.peers[i].Saving && r.peers[i].View == r.meta.View }
 	if !r.viewSaved() || r.count(saving) > 0 {
 		e.saving = r.now

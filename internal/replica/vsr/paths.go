@@ -20,6 +20,8 @@ const (
 	relapseFactor = 4
 	longestDoubt  = 8 * time.Second
 	relapseMemory = 30 * time.Second
+	// A doubt outlasts its cause. So where all paths are in doubt, those are better that have worked both ways for steadyAfter.
+	steadyAfter = time.Second
 )
 
 // A path is what this replica has seen of the way by which one run of a peer sends it entries.
@@ -29,6 +31,7 @@ type path struct {
 	stalled   bool
 	stalledAt time.Duration // when it last was
 	doubt     time.Duration // for how long after that it is in doubt; 0 if it never stalled
+	steadyAt  time.Duration // steadyAfter after it, or the way back, was last seen to be stalled
 }
 
 func (p *path) judge(now time.Duration, stalled bool) {
@@ -45,6 +48,8 @@ func (p *path) judge(now time.Duration, stalled bool) {
 }
 
 func (p *path) inDoubt(now time.Duration) bool { return now-p.stalledAt < p.doubt }
+
+func (p *path) steady(now time.Duration) bool { return now >= p.steadyAt }
 
 // paths are the ways from all peers.
 type paths struct {
@@ -91,6 +96,9 @@ func (r *Replica) watchPaths() {
 			continue
 		}
 		path.judge(r.now, r.now-path.delivered > patience || r.now-peer.heard > r.silence()+r.trip(i))
+		if path.stalled || peer.Doubts&^peer.Hears&(1<<r.cfg.Index) != 0 {
+			path.steadyAt = r.now + steadyAfter
+		}
 		if due && r.live(i) {
 			r.host.Send(i, &Probe{})
 		}
@@ -119,7 +127,20 @@ func (r *Replica) lacksQuorum(trusted func(peer int) bool) bool {
 	}) < r.cfg.quorum()
 }
 
-// outreached reports whether this replica is hindered, and a peer that could lead is not.
+// unsteady reports whether this replica has steady paths to less than a quorum.
+func (r *Replica) unsteady() bool {
+	return r.count(func(i int) bool { return r.paths.from[i].steady(r.now) }) < r.cfg.quorum()
+}
+
+// outreached reports whether a peer that could lead has better paths than this replica. One hiccup deposes
+// no primary, but others go first in the election that it brings. A peer that is able, and not Unhindered,
+// has passed one of the two tests, or has heard of nobody better.
 func (r *Replica) outreached() bool {
-	return r.count(func(i int) bool { return r.isLiveMember(i) && r.peers[i].Able && r.peers[i].Unhindered }) > 0 && r.hindered()
+	hindered, unsteady := r.hindered(), r.unsteady()
+	if !hindered && (!unsteady || r.mode == leading) {
+		return false
+	}
+	return r.count(func(i int) bool {
+		return r.isLiveMember(i) && r.peers[i].Able && (r.peers[i].Unhindered || hindered && unsteady)
+	}) > 0
 }

@@ -31,6 +31,8 @@ type transfer struct {
 	tried    [MaxReplicas]bool
 	askAt    time.Duration // for the first chunk
 	patience time.Duration // when the source is given up
+	chosen   time.Duration // when it was
+	steady   time.Duration // when its path last was, or chosen
 
 	op     Op // 0 until the first chunk has come
 	offset int64
@@ -80,7 +82,7 @@ func (r *Replica) advanceTransfer() {
 		}
 	case r.mode == following && r.backup.match >= r.backup.head:
 		t.abandon() // the entries came after all
-	case t.source >= 0 && !t.busy && (r.now >= t.patience || t.op == 0 && !r.live(t.source)):
+	case t.source >= 0 && !t.busy && (r.now >= t.patience || t.op == 0 && !r.live(t.source) || r.sourceOutdone()):
 		r.restartTransfer()
 	case t.op == 0:
 		r.askForCheckpoint()
@@ -101,6 +103,17 @@ func (r *Replica) advanceTransfer() {
 	}
 }
 
+// sourceOutdone reports whether the source's path has failed for longer than it had worked, while that of an untried peer is steady.
+// So a hiccup does not cost a long transfer.
+func (r *Replica) sourceOutdone() bool {
+	t := &r.transfer
+	if r.paths.from[t.source].steady(r.now) {
+		t.steady = r.now
+	}
+	better := func(i int) bool { return !t.tried[i] && r.offersCheckpoint(i) && r.paths.from[i].steady(r.now) }
+	return r.now-t.steady > t.steady-t.chosen && r.count(better) > 0
+}
+
 // askForCheckpoint keeps asking one peer, which may be writing a new checkpoint:
 // going round would have them all write one.
 func (r *Replica) askForCheckpoint() {
@@ -109,9 +122,8 @@ func (r *Replica) askForCheckpoint() {
 		return
 	}
 	pick := func() int {
-		return balance.Pick(r.cfg.Replicas, 0, func(i int) (balance.Load, int, bool) {
-			return r.health.Load(i), 0, !t.tried[i] && r.offersCheckpoint(i)
-		})
+		offers := r.preferring(func(i int) bool { return !t.tried[i] && r.offersCheckpoint(i) }, func(i int) bool { return r.paths.from[i].steady(r.now) })
+		return balance.Pick(r.cfg.Replicas, 0, func(i int) (balance.Load, int, bool) { return r.health.Load(i), 0, offers(i) })
 	}
 	if t.source < 0 {
 		if pick() < 0 {
@@ -122,6 +134,7 @@ func (r *Replica) askForCheckpoint() {
 			t.abandon() // nobody has a checkpoint that would help
 			return
 		}
+		t.chosen, t.steady = r.now, r.now
 		t.tried[t.source], t.run, t.patience = true, r.peers[t.source].Boot, r.now+patientTimeouts*r.timeout()
 	}
 	t.askAt = r.now + r.timeout()/2

@@ -148,8 +148,8 @@ func (w *window[T]) holds(r *Replica, want *want, peer int, from uint64) bool {
 func (w *window[T]) source(r *Replica, want *want, from uint64) int {
 	mine := w.askedOf()
 	prompt := func(i int) bool { return !w.slow[i] && !r.paths.from[i].stalled }
-	choice := r.count(func(i int) bool { return prompt(i) && w.holds(r, want, i, from) }) > 0
-	holds := func(i int) bool { return w.holds(r, want, i, from) && (!choice || prompt(i)) }
+	steady := func(i int) bool { return prompt(i) && r.paths.from[i].steady(r.now) }
+	holds := r.preferring(func(i int) bool { return w.holds(r, want, i, from) }, steady, prompt)
 	idle := func(i int) bool { return mine[i] < Streams && (!want.background || r.health.Affords(i)) }
 	best := balance.Pick(r.cfg.Replicas, 0, func(i int) (balance.Load, int, bool) { return r.health.Load(i), 0, holds(i) })
 	switch {
@@ -169,6 +169,16 @@ func (w *window[T]) source(r *Replica, want *want, from uint64) int {
 		return best
 	}
 	return -1
+}
+
+// preferring narrows a choice of peers by the first further test that any of them passes.
+func (r *Replica) preferring(possible func(peer int) bool, tests ...func(peer int) bool) func(peer int) bool {
+	for _, passes := range tests {
+		if both := func(i int) bool { return possible(i) && passes(i) }; r.count(both) > 0 {
+			return both
+		}
+	}
+	return possible
 }
 
 // advance notes that bytes have come of the answer for a piece. It returns the piece's index, or -1.

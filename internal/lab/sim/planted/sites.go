@@ -14,3 +14,15 @@ var siteBugs = []bug{
 	{"sites: a hindered primary resigns only if it hears a quorum", "internal/replica/vsr/handover.go", " || r.outreached()", ""},
 	{"sites: each primary of a shortage is taken for hindered", healthTrial, "(own.Blocked || m.history.successors < 2)", "true"},
 }
+
+// siteUnitBugs lengthen a gap in commits too seldom for the seeds.
+var siteUnitBugs = map[bug][]string{
+	{"sites: old doubts hide new stalls", vsrPaths, " || hindered && unsteady)", ")"}: unitTest(
+		"replica/vsr", "TestWhereAllPathsAreInDoubt"),
+	{"sites: a candidate that cannot win keeps its turn", "internal/replica/vsr/election.go", "r.count(newer) > 0", "r.count(newer) < 0"}: unitTest(
+		"replica/vsr", "TestACandidateWithAnOlderLog"),
+	{"sites: entries are fetched over a path that keeps stalling", "internal/replica/vsr/window.go", " && r.paths.from[i].steady(r.now)", ""}: unitTest(
+		"replica/vsr", "TestEntriesAreFetchedOverASteadyPath"),
+	{"sites: a checkpoint trickles in for good", "internal/replica/vsr/transfer.go", "r.count(better) > 0", "r.count(better) < 0"}: unitTest(
+		"replica/vsr", "TestACheckpointsSourceIsGivenUp"),
+}
