@@ -45,7 +45,7 @@ func (r *Replica) StepAside(aside time.Duration) error {
 func (r *Replica) StepBack() { r.asideUntil = 0 }
 
 // GiveWay is Handover for a primary that may be slow to complete one, so it waits for as long as
-// the heir gets nearer. If that stops or takes long, and the others can choose a primary alone, it resigns.
+// the heir gets nearer. If that stops or takes long, or its paths have stalled, and the others can choose a primary alone, it resigns.
 // In a hurry it does so at once if its entries already take longer than an election, whoever may win that.
 func (r *Replica) GiveWay(to int, hurry bool) error {
 	err := r.chooseHeir(to, true)
@@ -139,7 +139,7 @@ func (r *Replica) handOver() {
 	}
 	stuck := r.now-h.moved >= r.timeout()+wait
 	switch {
-	case h.firm && (stuck || r.now-h.began >= handoverTimeouts*(r.timeout()+r.commitTime())) && r.othersCanElect():
+	case h.firm && (stuck || r.blocked() || r.now-h.began >= handoverTimeouts*(r.timeout()+r.commitTime())) && r.othersCanElect():
 		r.abdicate()
 	case stuck:
 		h.chosen = false
