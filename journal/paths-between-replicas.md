@@ -76,6 +76,8 @@ The traces showed three causes.
 - **A sound replica fetched from a lossy one.** Only the path towards the fetcher was judged, and only at that instant. Commits waited for that replica.
 - **A candidate with an older log waited for votes from the lossy site,** twice as long each time, while the one that could win waited for it.
 
+Shifting the random draws of `TestASiteThatLosesLargePacketsInAShortageIsLeftInTime` failed it in 14 runs of 24. The primary waited for an heir that its entries could not reach. It now resigns at once, and 25 of 25 pass.
+
 Our first guess was that voters should ignore a hindered candidate. That would strand it in a higher view, and does nothing for the last two causes. We did not build it.
 
 In the run that is left, the new primary had been starved of processor time a few seconds before, so its timeout was 1.2 s and it saw no stall. Judging paths without that allowance would depose primaries on every overloaded machine.

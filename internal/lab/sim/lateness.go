@@ -36,7 +36,6 @@ type overrun struct {
 type origin struct {
 	vsr.Header
 	at        time.Duration
-	earliest  time.Duration // at, or its predecessor's if it was first seen on a disk, which may have been slow
 	by        *process
 	timed     bool          // it has a write with a deadline that it would not refuse
 	committed time.Duration // by the primary that made it, or 0
@@ -51,37 +50,27 @@ func newCommitHistory() commitHistory {
 	}
 }
 
-// noteProposed remembers when an entry first left its primary.
-func (m *machine) noteProposed(entries []vsr.Entry) {
+// noteProposed is vsr.Config.Proposing.
+func (m *machine) noteProposed(e *vsr.Entry) {
 	o := m.w.oracle
-	for _, e := range entries {
-		if o.made[e.Sum] != nil {
-			continue
-		}
-		made := &origin{Header: e.Header, at: m.w.now, earliest: m.w.now, by: m.process}
-		usual := min(2*o.slowest[e.View], 4*time.Second)
-		if last := o.overran[m.process]; m.w.now-last.at < time.Minute {
-			usual = max(usual, last.allowed)
-		}
-		made.allowed = cmp.Or(m.w.plan.VSR.Suspect, 150*ms) + usual
-		o.made[e.Sum], o.newest[m.process] = made, made
-		if !m.superseded() {
-			m.checkExcuses(&e, o.made[e.Parent])
-		}
-		if last := o.made[e.Parent]; last != nil && last.View != e.View && !m.abandoned {
-			m.checkInheritance(e.View, last)
-		}
+	made := &origin{Header: e.Header, at: m.w.now, by: m.process}
+	usual := min(2*o.slowest[e.View], 4*time.Second)
+	if last := o.overran[m.process]; m.w.now-last.at < time.Minute {
+		usual = max(usual, last.allowed)
+	}
+	made.allowed = cmp.Or(m.w.plan.VSR.Suspect, 150*ms) + usual
+	o.made[e.Sum], o.newest[m.process] = made, made
+	if !m.superseded() {
+		m.checkExcuses(e, o.made[e.Parent])
+	}
+	if last := o.made[e.Parent]; last != nil && last.View != e.View && !m.abandoned {
+		m.checkInheritance(e.View, last)
 	}
 }
 
-// noteStored also remembers an entry that its primary has sent to nobody. Backups may fetch it later.
+// noteStored follows each entry that a disk takes.
 func (m *machine) noteStored(e *vsr.Entry) {
-	o := m.w.oracle
-	if last := o.made[e.Parent]; o.made[e.Sum] == nil && last != nil && last.View == e.View && last.by == m.process {
-		m.noteProposed([]vsr.Entry{*e})
-		o.made[e.Sum].earliest = last.earliest
-	}
-	if made := o.made[e.Sum]; made != nil {
+	if made := m.w.oracle.made[e.Sum]; made != nil {
 		made.timed = broker.Deadline(e) != 0
 	}
 }

@@ -140,7 +140,7 @@ func (m *machine) runNode(disk *store.Store, found vsr.Recovered) {
 		config.Replicas = otherSize(p.Replicas)
 	}
 	watched := &watchedDisk{Store: disk, m: m}
-	config.Truncating, config.Committing = watched.noteTruncating, m.noteCommitted
+	config.Truncating, config.Proposing, config.Committing = watched.noteTruncating, m.noteProposed, m.noteCommitted
 	m.node = replica.New(config, m, watched, found)
 	m.node.ShareMachines(p.Group.Count)
 	m.serveMovers(disk)
@@ -268,13 +268,6 @@ func (m *machine) Send(to int, message vsr.Message) {
 	}
 	if _, ok := message.(*vsr.Invite); ok {
 		m.noteOverrun()
-	}
-	if prepare, ok := message.(*vsr.Prepare); ok {
-		m.noteProposed(prepare.Entries)
-	}
-	if outline, ok := message.(*vsr.Outline); ok {
-		header, _ := vsr.DecodeHeader(outline.Rest) // no gap comes before it
-		m.noteProposed([]vsr.Entry{{Header: header}})
 	}
 	if to >= len(m.peers()) || w.network.cut[m.index][to] || w.network.choked[m.index] && message.Channel() != vsr.ChannelControl ||
 		w.network.intercept != nil && w.network.intercept(m.index, to, message) {

@@ -89,8 +89,8 @@ func (o *oracle) checkClocks(e vsr.Entry) {
 	if !o.stepped && gain > 2*o.monotonicJump()+broker.LeadTolerance+o.blindGain {
 		w.failf("op %d has a time that is %v ahead, and monotonic clocks have jumped by %v", e.Op, gain, o.longestJump)
 	}
-	if made := o.made[e.Sum]; !o.stepped && made != nil && gain+w.now-made.earliest < -broker.LeadTolerance {
-		w.failf("op %d has a time that is %v behind", e.Op, made.earliest-w.now-gain)
+	if made := o.made[e.Sum]; !o.stepped && made != nil && gain+w.now-made.at < -broker.LeadTolerance {
+		w.failf("op %d has a time that is %v behind", e.Op, made.at-w.now-gain)
 	}
 }
 

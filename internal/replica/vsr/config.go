@@ -61,6 +61,8 @@ type Config struct {
 	// committed, or 0. Clock then gives the present one.
 	Deadline func(e *Entry) uint64
 	Clock    func() uint64
+	// Proposing, if set, is called with each entry that the replica makes as the primary. It is for tests.
+	Proposing func(e *Entry)
 	// Committing, if set, is called when the replica commits entries as the primary. It is for tests.
 	Committing func(through Header)
 	// Truncating, if set, is called when the replica gives up entries that its disk has yet to drop. It is for tests.

@@ -153,6 +153,9 @@ func (r *Replica) propose(kind Kind, buf []byte, numbers int, tag any) {
 	r.primary.skip = 0
 	r.log.push(e, tag)
 	s := r.log.at(e.Op)
+	if r.cfg.Proposing != nil {
+		r.cfg.Proposing(&s.Entry)
+	}
 	s.proposed, s.grace = r.now, r.Grace()
 	r.spread(s)
 }
