@@ -317,7 +317,9 @@ func (r *Replica) watchCandidacy() {
 	if r.mode != standing {
 		return
 	}
-	newer := func(i int) bool { return r.isLiveMember(i) && r.peers[i].Able && r.log.head().Stamp().Before(r.peers[i].Head) }
+	newer := func(i int) bool {
+		return r.isLiveMember(i) && r.peers[i].Able && r.log.head().Stamp().Before(r.peers[i].Head)
+	}
 	if r.outreached() || r.count(newer) > 0 {
 		e.deadline = min(e.deadline, r.now+r.timeout()+r.quorumTrip()) // a better candidate waits for this one
 	}
