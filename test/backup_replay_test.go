@@ -142,7 +142,7 @@ func TestAWholeReplayHasNoHoleInTheRecordsOfAGatewayThatMoved(t *testing.T) {
 	}
 	for g := range writes {
 		name := fmt.Sprint("meter", g)
-		if stayed := wire.Owner(c.Config.Map(), name) == 0; got[name] == "" || !strings.HasSuffix("123", got[name]) || stayed && got[name] != "123" {
+		if stayed := wire.Owner(c.Config.Map(), name) == 0; got[name] != "123" && (stayed || got[name] != "23" && got[name] != "3") {
 			t.Errorf("of %s it replays %q", name, got[name])
 		}
 	}
