@@ -1,0 +1,50 @@
+#include "meter.h"
+
+#include <ctype.h>
+#include <errno.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+bool read_more(lines *in) {
+    memmove(in->buffer, in->buffer + in->start, in->end - in->start);
+    in->end -= in->start;
+    in->start = 0;
+    ssize_t got = read(STDIN_FILENO, in->buffer + in->end, in->capacity - in->end);
+    in->end += got > 0 ? (size_t)got : 0;
+    in->ended = got == 0;
+    return got >= 0 || errno == EINTR || errno == EAGAIN;
+}
+
+static bool decode_hex(uint8_t *text, size_t *size) {
+    for (size_t i = 0; i < *size; i += 2) {
+        if (i + 1 == *size || !isxdigit(text[i]) || !isxdigit(text[i + 1])) {
+            return false;
+        }
+        const char digits[] = {(char)text[i], (char)text[i + 1], '\0'};
+        text[i / 2] = (uint8_t)strtoul(digits, NULL, 16);
+    }
+    *size /= 2;
+    return true;
+}
+
+line_result take_line(lines *in, bool hex, hg_bytes *line) {
+    uint8_t *text = in->buffer + in->start;
+    size_t size = in->end - in->start;
+    const uint8_t *newline = memchr(text, '\n', size);
+    if (newline == NULL && size == in->capacity) {
+        in->number++;
+        return LINE_TOO_LONG;
+    }
+    if (newline == NULL && (!in->ended || size == 0)) {
+        return in->ended ? LINES_ENDED : LINE_AWAITED;
+    }
+    size = newline != NULL ? (size_t)(newline - text) : size;
+    in->start += size + (newline != NULL);
+    in->number++;
+    if (hex && !decode_hex(text, &size)) {
+        return LINE_NOT_HEX;
+    }
+    *line = (hg_bytes){text, size};
+    return LINE_TAKEN;
+}

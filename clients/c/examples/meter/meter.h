@@ -1,0 +1,41 @@
+#ifndef METER_H
+#define METER_H
+
+#include "harrowgate_posix.h"
+
+/* options.c */
+typedef struct {
+    const char *credential, *edges, *state, *topic, *follow;
+    hg_wake wake;
+    unsigned check_seconds, timeout_seconds, max_line;
+    bool resume, hex, json;
+} options;
+
+/* Exits with a message unless the arguments are sound. */
+options parse_options(int argc, char **argv);
+
+/* lines.c: standard input, read only when that will not wait. */
+typedef struct {
+    uint8_t *buffer;
+    size_t capacity, start, end;
+    bool ended;
+    uint64_t number; /* of the last line that was taken, from 1 */
+} lines;
+
+typedef enum {
+    LINE_TAKEN,
+    LINE_AWAITED, /* call read_more once standard input can be read */
+    LINE_TOO_LONG,
+    LINE_NOT_HEX,
+    LINES_ENDED
+} line_result;
+
+bool read_more(lines *in);
+line_result take_line(lines *in, bool hex, hg_bytes *line);
+
+/* print.c. They return false if standard output has failed. */
+const char *outcome_name(hg_outcome outcome);
+bool print_write(const options *o, hg_write write);
+bool print_command(const options *o, hg_event_type type, const hg_command *command);
+
+#endif

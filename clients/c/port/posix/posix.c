@@ -1,0 +1,121 @@
+/* Opening the port, its timer, and its wait. */
+#include "port.h"
+
+#include <errno.h>
+#include <fcntl.h>
+#include <libgen.h>
+#include <poll.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <time.h>
+#include <unistd.h>
+
+#ifdef CLOCK_BOOTTIME
+#define TIMER CLOCK_BOOTTIME /* Linux's CLOCK_MONOTONIC stands still in a suspend */
+#else
+#define TIMER CLOCK_MONOTONIC
+#endif
+
+enum {
+    LONGEST_WAIT_MS = 60000 /* poll's own timer stands still in a suspend too */
+};
+
+bool hg_posix_fail(hg_posix *p, const char *what, const char *why) {
+    (void)snprintf(p->failure, sizeof p->failure, "%.190s: %.120s", what, why);
+    return false;
+}
+
+bool hg_posix_sync_folder(const char *path) {
+    char *copy = strdup(path);
+    int fd = copy != NULL ? open(dirname(copy), O_RDONLY | O_CLOEXEC) : -1;
+    bool synced = fd >= 0 && fsync(fd) == 0;
+    if (fd >= 0) {
+        close(fd);
+    }
+    free(copy);
+    return synced;
+}
+
+static uint64_t read_clock(clockid_t clock) {
+    struct timespec t;
+    if (clock_gettime(clock, &t) != 0) {
+        abort();
+    }
+    return (uint64_t)t.tv_sec * 1000 + (uint64_t)t.tv_nsec / 1000000;
+}
+
+/* It starts at the wall clock, so that it goes on from one run to the next, and then ignores that clock. */
+static uint64_t now_ms(void *context) {
+    const hg_posix *p = context;
+    return read_clock(TIMER) + p->timer_offset;
+}
+
+hg_posix *hg_posix_open(const hg_posix_options *options, char *error, size_t error_size) {
+    hg_posix *p = calloc(1, sizeof *p);
+    if (p == NULL) {
+        (void)snprintf(error, error_size, "%s", strerror(errno));
+        return NULL;
+    }
+    p->platform = (hg_platform){.context = p, .now_ms = now_ms, .clock_kept = true};
+    uint64_t timer = read_clock(TIMER);
+    p->timer_offset = read_clock(CLOCK_REALTIME) + 1 - timer; /* rounding must not set it back */
+    p->state_fd = -1;
+    if (hg_posix_open_sockets(p, options->edges) && hg_posix_open_tls(p) &&
+        hg_posix_open_credential(p, options->credential) &&
+        hg_posix_open_flash(p, options->state, options->sector_size)) {
+        return p;
+    }
+    (void)snprintf(error, error_size, "%s", p->failure);
+    hg_posix_close(p);
+    return NULL;
+}
+
+void hg_posix_close(hg_posix *posix) {
+    hg_posix_close_flash(posix);
+    hg_posix_close_tls(posix);
+    hg_posix_close_credential(posix);
+    hg_posix_close_sockets(posix);
+    free(posix);
+}
+
+const hg_platform *hg_posix_platform(const hg_posix *posix) {
+    return &posix->platform;
+}
+
+unsigned hg_posix_edge_count(const hg_posix *posix) {
+    return posix->edge_count;
+}
+
+const char *hg_posix_last_failure(const hg_posix *posix) {
+    return posix->failure;
+}
+
+static struct pollfd watch(int fd, bool for_room) {
+    return (struct pollfd){.fd = fd, .events = for_room ? POLLOUT : POLLIN};
+}
+
+bool hg_posix_wait(hg_posix *posix, uint64_t wake_at, int other) {
+    struct pollfd fds[4 + HG_LINES] = {
+        watch(other, false), watch(posix->udp[0], false), watch(posix->udp[1], false),
+        watch(posix->secure.fd, posix->secure.connecting || posix->secure_wants_room)};
+    for (size_t i = 0; i < HG_LINES; i++) {
+        fds[4 + i] = watch(posix->lines[i].fd, posix->lines[i].connecting);
+    }
+    uint64_t now = now_ms(posix), wait = wake_at > now ? wake_at - now : 0;
+    return poll(fds, 4 + HG_LINES, wait < LONGEST_WAIT_MS ? (int)wait : LONGEST_WAIT_MS) > 0 &&
+           fds[0].revents != 0;
+}
+
+int hg_posix_judge_alert(int alert) {
+    enum {
+        BAD_CERTIFICATE = 42, /* the numbers from here to the next are all about certificates */
+        CERTIFICATE_UNKNOWN = 46,
+        UNKNOWN_AUTHORITY = 48,
+        INTERNAL_ERROR = 80
+    };
+    if ((alert >= BAD_CERTIFICATE && alert <= CERTIFICATE_UNKNOWN) || alert == UNKNOWN_AUTHORITY) {
+        return HG_IO_REJECTED;
+    }
+    return alert == INTERNAL_ERROR ? HG_IO_BUSY : HG_IO_CLOSED;
+}

@@ -1,0 +1,188 @@
+/* Opening a client, and the loop that drives its parts. */
+#include "client.h"
+
+#include <string.h>
+
+enum {
+    LEAST_RENEWAL_BUFFER = 2048,
+    LONGEST_CHECK_S = 1800
+};
+
+void hg_wake_at(hg_client *c, uint64_t time) {
+    c->wake_at = hg_min(c->wake_at, time);
+}
+
+bool hg_is_due(hg_client *c, uint64_t time) {
+    if (time > c->now) {
+        hg_wake_at(c, time);
+    }
+    return time <= c->now;
+}
+
+void hg_report(hg_client *c, hg_status trouble) {
+    c->trouble = trouble;
+}
+
+void hg_read_timer(hg_client *c) {
+    const hg_platform *platform = c->config.platform;
+    c->now = hg_max(c->now, platform->now_ms(platform->context));
+}
+
+uint64_t hg_random_below(const hg_client *c, uint64_t limit) {
+    const hg_platform *platform = c->config.platform;
+    uint8_t bytes[8];
+    platform->random(platform->context, bytes, sizeof bytes);
+    return limit == 0 ? 0 : hg_number_at(bytes, sizeof bytes) % limit;
+}
+
+uint64_t hg_short_hash(const hg_client *c, hg_bytes data) {
+    const hg_platform *platform = c->config.platform;
+    uint8_t hash[HG_SHA256_SIZE];
+    platform->sha256(platform->context, data, hash);
+    return hg_number_at(hash, 8);
+}
+
+bool hg_dispatch(hg_client *c, uint8_t type, hg_bytes body) {
+    if (type == HG_TYPE_ANSWER) {
+        hg_answer answer;
+        if (!hg_decode_answer(body, &answer)) {
+            return false;
+        }
+        hg_writer_take(c, &answer);
+    } else if (type == HG_TYPE_POSITIONED) {
+        hg_positioned positioned;
+        if (!hg_decode_positioned(body, &positioned)) {
+            return false;
+        }
+        hg_position_take(c, &positioned);
+    } else if (type == HG_TYPE_DELIVERY) {
+        return hg_reader_take(c, body, false);
+    }
+    return true;
+}
+
+/* Another cluster that takes this credential has been salvaged from the device's own. It judges the old
+ * place. */
+void hg_greeted(hg_client *c, const hg_greeting *greeting) {
+    c->seen = greeting->commit;
+    if (memcmp(c->cluster, greeting->cluster, HG_ID_SIZE) != 0) {
+        memcpy(c->cluster, greeting->cluster, HG_ID_SIZE);
+        hg_drop_ticket(c);
+        hg_position_forget(c);
+        hg_writer_change_cluster(c, greeting->uptime_ms);
+    }
+}
+
+static bool has_platform(const hg_platform *p) {
+    return p != NULL && p->now_ms && p->random && p->sha256 && p->gcm_seal && p->gcm_open && p->flash_read &&
+           p->flash_program && p->flash_erase && p->udp_send && p->udp_receive && p->tls_open &&
+           p->tls_read && p->tls_peer && p->tls_write && p->tls_export && p->tls_close && p->certificates;
+}
+
+static bool can_write(const hg_config *config) {
+    const hg_platform *p = config->platform;
+    return config->edge_count >= 1 && config->edge_count <= HG_MAX_EDGES && config->write_buffer != NULL &&
+           config->write_buffer_size >= HG_WRITE_BUFFER(1) && p->sector_count >= 2 &&
+           p->sector_size % HG_FLASH_UNIT == 0 &&
+           p->sector_size >= HG_LEAST_SECTOR((uint64_t)config->write_buffer_size) &&
+           (uint64_t)p->sector_size * p->sector_count <= INT32_MAX;
+}
+
+static bool can_listen(const hg_client *c) {
+    const hg_config *config = &c->config;
+    const hg_platform *p = config->platform;
+    size_t name = hg_position_name(c).size;
+    return strlen(config->command_prefix) <= HG_MAX_TOPIC && name >= 1 && name <= HG_MAX_POSITION_NAME &&
+           config->command_buffer != NULL && config->command_buffer_size >= HG_COMMAND_BUFFER(0) &&
+           config->check_seconds <= LONGEST_CHECK_S && (unsigned)config->wake <= HG_WAKE_BY_TCP &&
+           (config->wake != HG_WAKE_BY_TCP || (p->tcp_open && p->tcp_write && p->tcp_read && p->tcp_close));
+}
+
+static bool can_renew(const hg_config *config) {
+    return config->renewal_buffer_size >= LEAST_RENEWAL_BUFFER && config->platform->signing_request &&
+           config->platform->certificates_replace;
+}
+
+hg_status hg_open(hg_client *client, const hg_config *config) {
+    memset(client, 0, sizeof *client);
+    client->config = *config;
+    client->stopped = true;
+    if (!has_platform(config->platform) || !can_write(config) ||
+        (hg_reader_is_on(client) && !can_listen(client)) ||
+        (config->renewal_buffer != NULL && !can_renew(config))) {
+        return HG_ERR_CONFIG;
+    }
+    hg_read_timer(client);
+    hg_status status = hg_load(client);
+    if (status == HG_OK) {
+        status = hg_renewal_note_certificate(client);
+    }
+    if (status == HG_OK) {
+        client->stopped = false;
+        hg_link_resume(client);
+        hg_writer_resume(client);
+        hg_reader_resume(client);
+        hg_posts_resume(client);
+    }
+    return status;
+}
+
+void hg_close(hg_client *client) {
+    hg_hang_up(client);
+    for (size_t i = 0; i < HG_LINES; i++) {
+        hg_line_close(client, &client->posts[i]);
+    }
+    client->stopped = true;
+}
+
+static void receive(hg_client *c) {
+    hg_datagram_receive(c);
+    hg_stream_receive(c);
+    for (size_t i = 0; i < HG_LINES; i++) {
+        hg_line_receive(c, &c->posts[i]);
+    }
+}
+
+static bool take_event(hg_client *c, hg_event *event) {
+    if (c->writer.unreported) {
+        c->writer.unreported = false;
+        event->type = HG_EVENT_OUTCOME;
+        event->write = c->writer.write;
+    } else if (c->renewal.unreported) {
+        c->renewal.unreported = false;
+        event->type = HG_EVENT_RENEWED;
+    } else if (c->trouble != HG_OK) {
+        event->type = HG_EVENT_TROUBLE;
+        event->trouble = c->trouble;
+        c->trouble = HG_OK;
+    } else {
+        return hg_reader_event(c, event);
+    }
+    return true;
+}
+
+hg_status hg_poll(hg_client *client, hg_event *event) {
+    static void (*const steps[])(hg_client *) = {receive,      hg_renewal_tend, hg_reader_tend,
+                                                 hg_link_tend, hg_posts_tend,   hg_stream_tend};
+    *event = (hg_event){.type = HG_EVENT_NONE, .wake_at = HG_NEVER};
+    client->wake_at = HG_NEVER;
+    for (size_t i = 0; i < sizeof steps / sizeof steps[0] && !client->stopped; i++) {
+        hg_read_timer(client);
+        steps[i](client);
+    }
+    if (client->stopped) {
+        return HG_ERR_FLASH;
+    }
+    event->wake_at = take_event(client, event) ? client->now : client->wake_at;
+    return HG_OK;
+}
+
+bool hg_is_busy(const hg_client *client) {
+    for (size_t i = 0; i < HG_ERRANDS; i++) {
+        if (client->link.errands[i].active) {
+            return true;
+        }
+    }
+    return client->wake_at <= client->now || hg_posts_are_busy(client) ||
+           (client->connection.state != HG_TLS_CLOSED && !hg_stream_is_idle(client));
+}

@@ -1,0 +1,191 @@
+/* The frames that a device sends. */
+#include "wire.h"
+
+enum {
+    FETCH_HAS_PLACE = 16,
+    POSITION_OPEN = 1,
+    POSITION_ADVANCE = 2,
+    POSITION_ADVANCE_PAST_WITHHELD = 7,
+    POSITION_HAS_PLACE = 128
+};
+
+size_t hg_frame_size(const hg_frame *frame) {
+    return frame->head_size + frame->tail.size + frame->padding;
+}
+
+void hg_put_frame(hg_output *out, const hg_frame *frame, size_t from, size_t size) {
+    const hg_bytes parts[] = {{frame->head, frame->head_size}, frame->tail};
+    for (size_t i = 0; i < 2; i++) {
+        hg_input part = hg_input_of(parts[i]);
+        from -= hg_take(&part, (size_t)hg_min(from, part.rest.size)).size;
+        hg_bytes wanted = hg_take(&part, (size_t)hg_min(size, part.rest.size));
+        hg_put(out, wanted);
+        size -= wanted.size;
+    }
+    for (; size > 0; size--) {
+        hg_put_number(out, 0, 1);
+    }
+}
+
+static hg_output begin(hg_frame *frame, uint8_t type) {
+    hg_output out = hg_output_to(frame->head, sizeof frame->head);
+    frame->tail = hg_bytes_of(NULL, 0);
+    frame->padding = 0;
+    hg_put_number(&out, 0, 4);
+    hg_put_number(&out, HG_WIRE_VERSION, 1);
+    hg_put_number(&out, type, 1);
+    return out;
+}
+
+static void end(hg_frame *frame, const hg_output *out) {
+    frame->head_size = out->size;
+    hg_set_number(frame->head, hg_frame_size(frame) - 4, 4);
+}
+
+void hg_encode_empty(hg_frame *frame, uint8_t type) {
+    hg_output out = begin(frame, type);
+    end(frame, &out);
+}
+
+void hg_encode_ping(hg_frame *frame, uint64_t token) {
+    hg_output out = begin(frame, HG_TYPE_PING);
+    hg_put_number(&out, token, 8);
+    end(frame, &out);
+}
+
+/* Takes one character that is not a control, in the shortest form and not a surrogate. */
+static bool take_character(hg_input *in) {
+    static const uint32_t least[] = {0x20, 0x80, 0x800, 0x10000};
+    uint32_t code = hg_take_u8(in);
+    if ((code & 0xc0) == 0x80 || code >= 0xf8 || code == 0x7f) {
+        return false;
+    }
+    unsigned further = (unsigned)((code >= 0xc0) + (code >= 0xe0) + (code >= 0xf0));
+    code &= 0x7fU >> further;
+    for (unsigned i = 0; i < further; i++) {
+        uint8_t next = hg_take_u8(in);
+        if ((next & 0xc0) != 0x80) {
+            return false;
+        }
+        code = code << 6 | (next & 0x3fU);
+    }
+    return code >= least[further] && code <= 0x10ffff && (code < 0xd800 || code > 0xdfff);
+}
+
+bool hg_is_topic(hg_bytes topic) {
+    for (hg_input in = hg_input_of(topic); in.rest.size > 0;) {
+        if (!take_character(&in)) {
+            return false;
+        }
+    }
+    return topic.size > 0 && topic.size <= HG_MAX_TOPIC;
+}
+
+void hg_encode_write(const hg_platform *platform, hg_output *out, hg_bytes topic, hg_bytes payload) {
+    uint8_t hash[HG_SHA256_SIZE];
+    size_t start = out->size;
+    hg_put_number(out, 0, 8);
+    hg_put_number(out, payload.size, 4);
+    size_t summed = out->size;
+    hg_put_text(out, topic);
+    hg_put(out, payload);
+    if (!out->overrun) {
+        platform->sha256(platform->context, hg_bytes_of(out->data + summed, out->size - summed), hash);
+        hg_set_number(out->data + start, hg_number_at(hash, 8), 8);
+    }
+}
+
+uint64_t hg_extend_digest(uint64_t digest, uint64_t checksum) {
+    uint64_t z = (digest ^ checksum) + 0x9e3779b97f4a7c15U;
+    z = (z ^ z >> 30) * 0xbf58476d1ce4e5b9U;
+    z = (z ^ z >> 27) * 0x94d049bb133111ebU;
+    return z ^ z >> 31;
+}
+
+void hg_encode_registration(hg_frame *frame, const hg_registration *registration) {
+    hg_output out = begin(frame, HG_TYPE_SUBMIT);
+    unsigned writes = registration->write.size > 0;
+    hg_put_number(&out, 0, 8); /* no session */
+    hg_put(&out, hg_bytes_of(registration->nonce, HG_ID_SIZE));
+    hg_put_number(&out, registration->since, 8);
+    hg_put_number(&out, registration->window, 1);
+    hg_put(&out, hg_bytes_of(registration->finished, HG_ID_SIZE));
+    hg_put_number(&out, writes, 8); /* the first request's number */
+    hg_put_number(&out, writes, 1);
+    frame->tail = registration->write;
+    end(frame, &out);
+}
+
+static bool is_bare(hg_place place) {
+    return place.view == 0 && place.accepted == 0;
+}
+
+static void put_rest_of_place(hg_output *out, hg_place place) {
+    if (!is_bare(place)) {
+        hg_put_number(out, place.view, 8);
+        hg_put_number(out, place.accepted, 8);
+    }
+}
+
+void hg_encode_position(hg_frame *frame, const hg_position *position) {
+    hg_output out = begin(frame, HG_TYPE_POSITION);
+    unsigned op = POSITION_ADVANCE;
+    if (position->made == HG_MADE_WHENEVER) {
+        op = POSITION_OPEN;
+    } else if (position->withheld_through != 0) {
+        op = POSITION_ADVANCE_PAST_WITHHELD;
+    }
+    hg_put_number(&out, position->id, 8);
+    hg_put_number(&out, is_bare(position->place) ? op : op | POSITION_HAS_PLACE, 1);
+    hg_put_number(&out, position->place.commit, 8);
+    hg_put_text(&out, position->name);
+    hg_put_text(&out, position->prefix);
+    if (op == POSITION_ADVANCE_PAST_WITHHELD) {
+        hg_put_number(&out, 1, 1);
+        hg_put_number(&out, position->withheld_after, 8);
+        hg_put_number(&out, position->withheld_through, 8);
+    }
+    put_rest_of_place(&out, position->place);
+    if (position->made != 0) {
+        hg_put_number(&out, position->made, 8);
+    }
+    end(frame, &out);
+}
+
+static void put_fetch(hg_output *out, uint64_t id, hg_place place, hg_bytes prefix) {
+    hg_put_number(out, id, 8);
+    hg_put_number(out, place.commit, 8);
+    hg_put_number(out, 0, 8); /* until */
+    hg_put_number(out, 0, 8); /* at least */
+    hg_put_number(out, 0, 8); /* since */
+    hg_put_number(out, 1, 4); /* limit */
+    hg_put_number(out, 0, 8); /* max bytes, room */
+    hg_put_number(out, 0, 6); /* wait, ahead, replica */
+    hg_put_number(out, is_bare(place) ? 0 : FETCH_HAS_PLACE, 1);
+    put_rest_of_place(out, place);
+    hg_put_text(out, prefix);
+}
+
+void hg_encode_fetch(hg_frame *frame, uint64_t id, hg_place place, hg_bytes prefix) {
+    hg_output out = begin(frame, HG_TYPE_FETCH);
+    put_fetch(&out, id, place, prefix);
+    end(frame, &out);
+}
+
+void hg_encode_collect(hg_frame *frame, uint64_t id, hg_place place, hg_bytes prefix, size_t least_size) {
+    hg_output out = begin(frame, HG_TYPE_COLLECT);
+    hg_put_number(&out, 0, 2);
+    put_fetch(&out, id, place, prefix);
+    hg_set_number(frame->head + HG_FRAME_HEADER, out.size - HG_FRAME_HEADER - 2, 2);
+    frame->padding = least_size > out.size ? least_size - out.size : 0;
+    end(frame, &out);
+}
+
+void hg_encode_listen(hg_frame *frame, uint32_t id, uint64_t after, uint16_t seconds, hg_bytes prefix) {
+    hg_output out = begin(frame, HG_TYPE_LISTEN);
+    hg_put_number(&out, id, 4);
+    hg_put_number(&out, after, 8);
+    hg_put_number(&out, seconds, 2);
+    hg_put_text(&out, prefix);
+    end(frame, &out);
+}

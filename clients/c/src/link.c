@@ -1,0 +1,312 @@
+/* Carries the errands: chooses the edge and the way, and repeats each until its owner ends it.
+ * Nothing about safety depends on what is decided here. */
+#include "client.h"
+
+enum {
+    FIRST_TRIP_MS = 500, /* until a handshake or a reply has been timed */
+    LONGEST_TRIP_MS = 15000,
+    LEAST_MARGIN_MS = 150,
+    HELD_MS = 750,
+    LONGEST_BACK_OFF_MS = 4000, /* while the silence is short */
+    STREAM_REPEAT_MS = 3000,
+    MISSES_TO_DIAL = 4,
+    PADDED_COLLECT = 400 /* a request of this size pays for the largest reply */
+};
+
+uint32_t hg_date(const hg_client *c) {
+    return (uint32_t)((c->now + c->link.date_offset) / HG_SECOND);
+}
+
+void hg_set_date(hg_client *c, uint32_t date) {
+    c->link.date_offset = date * HG_SECOND - c->now;
+}
+
+bool hg_is_date_due(hg_client *c, uint32_t date) {
+    uint32_t today = hg_date(c);
+    return hg_is_due(c, today < date ? c->now + (date - today) * HG_SECOND : c->now);
+}
+
+static unsigned common_divisor(unsigned a, unsigned b) {
+    while (b != 0) {
+        unsigned rest = a % b;
+        a = b;
+        b = rest;
+    }
+    return a;
+}
+
+/* Each device steps through the edges by a stride of its own, so that a lost edge's devices spread. */
+void hg_link_resume(hg_client *c) {
+    hg_link *link = &c->link;
+    unsigned edges = c->config.edge_count;
+    if (link->trip == 0 || link->edge >= edges) {
+        link->trip = FIRST_TRIP_MS;
+        link->edge = (uint8_t)hg_random_below(c, edges);
+    }
+    link->stride = (uint8_t)(1 + hg_random_below(c, edges));
+    while (common_divisor(link->stride, edges) != 1) {
+        link->stride++;
+    }
+    link->misses = (uint8_t)hg_min(link->misses, MISSES_TO_DIAL - 1);
+    link->silent_since = HG_NEVER;
+}
+
+uint8_t hg_edge_after(const hg_client *c, uint8_t edge) {
+    return (uint8_t)((unsigned)(edge + c->link.stride) % c->config.edge_count);
+}
+
+uint64_t hg_link_timeout(const hg_client *c) {
+    return c->link.trip + hg_max(c->link.trip / 2, LEAST_MARGIN_MS);
+}
+
+uint64_t hg_link_silence(const hg_client *c) {
+    return c->link.silent_since == HG_NEVER ? 0 : c->now - c->link.silent_since;
+}
+
+/* A wait grows by half with each try. In a long outage it grows on to a minute, which spares the device's
+ * SIM. */
+static uint64_t back_off(const hg_client *c, uint64_t first, unsigned tries) {
+    uint64_t wait = first;
+    for (unsigned i = 1; i < tries && wait < LONGEST_BACK_OFF_MS; i++) {
+        wait += wait / 2;
+    }
+    wait = hg_max(wait, hg_min(hg_link_silence(c) / 4, HG_MINUTE));
+    return wait + hg_random_below(c, wait / 8 + 1);
+}
+
+void hg_errand_start(hg_client *c, unsigned errand, bool too_large) {
+    hg_errand *e = &c->link.errands[errand];
+    *e = (hg_errand){
+        .active = true, .too_large = too_large, .serial = (uint8_t)(e->serial + 1), .due = c->now};
+    c->link.silent_since = c->now;
+    hg_wake_at(c, c->now);
+}
+
+void hg_errand_stop(hg_client *c, unsigned errand) {
+    c->link.errands[errand].active = false;
+    c->link.silent_since = HG_NEVER;
+}
+
+void hg_errand_retry(hg_client *c, unsigned errand, uint64_t least_ms) {
+    hg_errand *e = &c->link.errands[errand];
+    least_ms = hg_min(least_ms, HG_HOUR);
+    e->awaited = false;
+    e->serial++;
+    e->due = c->now + hg_max(least_ms + hg_random_below(c, least_ms / 2 + 1), back_off(c, 20, e->tries));
+    hg_wake_at(c, e->due);
+}
+
+static bool can_use_datagrams(const hg_client *c, const hg_errand *e) {
+    return hg_has_ticket(c) && !e->too_large;
+}
+
+static bool prefers_stream(const hg_client *c, const hg_errand *e) {
+    return !can_use_datagrams(c, e) || c->datagrams.doubted || c->link.misses >= MISSES_TO_DIAL;
+}
+
+bool hg_link_can_send(const hg_client *c, unsigned errand) {
+    return hg_stream_is_open(c) || can_use_datagrams(c, &c->link.errands[errand]);
+}
+
+bool hg_link_needs_stream(const hg_client *c) {
+    for (unsigned i = 0; i < HG_ERRANDS; i++) {
+        if (c->link.errands[i].active && prefers_stream(c, &c->link.errands[i])) {
+            return true;
+        }
+    }
+    return false;
+}
+
+bool hg_link_only_misses(const hg_client *c) {
+    for (unsigned i = 0; i < HG_ERRANDS; i++) {
+        if (c->link.errands[i].active && !can_use_datagrams(c, &c->link.errands[i])) {
+            return false;
+        }
+    }
+    return c->link.misses >= MISSES_TO_DIAL && !c->datagrams.doubted;
+}
+
+bool hg_link_awaits_stream(const hg_client *c) {
+    for (unsigned i = 0; i < HG_ERRANDS; i++) {
+        const hg_errand *e = &c->link.errands[i];
+        if (e->active && e->awaited && e->on_stream) {
+            return true;
+        }
+    }
+    return false;
+}
+
+static void repeat_now(hg_client *c, hg_errand *e) {
+    e->awaited = false;
+    e->due = c->now;
+    hg_wake_at(c, c->now);
+}
+
+static void count_trip(hg_link *link, uint64_t trip) {
+    link->trip = (uint16_t)((3U * link->trip + hg_min(hg_max(trip, 1), LONGEST_TRIP_MS) + 2) / 4);
+}
+
+void hg_link_stream_opened(hg_client *c) {
+    hg_link *link = &c->link;
+    if (!hg_has_ticket(c)) { /* connecting, the handshake and the greeting take three round trips */
+        link->trip = (uint16_t)hg_min((c->now - c->connection.dialled_at) / 3 + 1, LONGEST_TRIP_MS);
+    }
+    link->edge = c->connection.edge;
+    link->probes = 0;
+    link->probe_at = c->now;
+    for (unsigned i = 0; i < HG_ERRANDS; i++) {
+        if (link->errands[i].active && prefers_stream(c, &link->errands[i])) {
+            repeat_now(c, &link->errands[i]);
+        }
+    }
+}
+
+void hg_link_stream_closed(hg_client *c) {
+    hg_link *link = &c->link;
+    link->misses =
+        (uint8_t)hg_min(link->misses, MISSES_TO_DIAL - 1); /* datagrams get one try before a dial */
+    for (unsigned i = 0; i < HG_ERRANDS; i++) {
+        if (link->errands[i].active && link->errands[i].awaited && link->errands[i].on_stream) {
+            repeat_now(c, &link->errands[i]);
+        }
+    }
+}
+
+static void send_copy(hg_client *c, unsigned errand) {
+    hg_errand *e = &c->link.errands[errand];
+    bool on_stream = hg_stream_is_open(c) && prefers_stream(c, e);
+    hg_frame frame;
+    if (errand == HG_ERRAND_WRITE) {
+        hg_writer_frame(c, &frame);
+    } else if (errand == HG_ERRAND_POSITION) {
+        hg_position_frame(c, &frame);
+    } else if (on_stream) {
+        hg_encode_fetch(&frame, hg_reader_next_id(c), c->reader.place, hg_text(c->config.command_prefix));
+    } else {
+        size_t padded = PADDED_COLLECT - (size_t)hg_min(hg_datagram_overhead(c), PADDED_COLLECT);
+        hg_encode_collect(&frame, hg_reader_next_id(c), c->reader.place, hg_text(c->config.command_prefix),
+                          padded);
+    }
+    if (c->stopped) {
+        return;
+    }
+    e->awaited = true;
+    e->on_stream = on_stream;
+    e->edge = on_stream ? c->connection.edge : c->link.edge;
+    e->tries = (uint8_t)hg_min(e->tries + 1U, UINT8_MAX);
+    c->link.silent_since = hg_min(c->link.silent_since, c->now);
+    unsigned copies = 1;
+    uint64_t wait = hg_link_timeout(c);
+    if (on_stream) {
+        wait = hg_max(2 * wait, STREAM_REPEAT_MS) + hg_frame_size(&frame) / 4; /* for a link of 32 kbit/s */
+        hg_stream_send(c, &frame);
+    } else {
+        copies = hg_datagram_send(c, &frame, e->edge, errand);
+        wait += wait * (copies - 1) / 2;
+    }
+    if (errand == HG_ERRAND_WRITE) {
+        hg_writer_sent(c, copies);
+    }
+    if (e->awaited) { /* and not due again already, since its connection has failed */
+        e->sent_at = c->now;
+        e->due = c->now + back_off(c, wait, e->tries);
+    }
+    hg_wake_at(c, e->due);
+}
+
+void hg_link_leave_edge(hg_client *c, uint8_t edge) {
+    if (c->link.edge == edge) {
+        c->link.edge = hg_edge_after(c, edge);
+    }
+}
+
+static void time_out(hg_client *c, hg_errand *e) {
+    e->corrected = false;
+    if (!e->on_stream) {
+        c->link.misses = (uint8_t)hg_min(c->link.misses + 1U, MISSES_TO_DIAL);
+        hg_link_leave_edge(c, e->edge);
+    } else if (c->stream.heard_at <= e->sent_at && ++c->stream.timeouts >= 2) {
+        hg_connection_fail(c, HG_ERR_UNREACHABLE);
+    }
+    e->awaited = false;
+}
+
+/* While errands go by TLS because datagrams went unanswered, a ping now and then shows whether they pass
+ * again. */
+static void probe(hg_client *c) {
+    hg_link *link = &c->link;
+    if (link->misses >= MISSES_TO_DIAL && hg_stream_is_open(c) && hg_has_ticket(c) &&
+        hg_is_due(c, link->probe_at)) {
+        hg_frame frame;
+        hg_encode_ping(&frame, 0);
+        hg_datagram_send(c, &frame, c->connection.edge, HG_PROBE);
+        link->probes = (uint8_t)hg_min(link->probes + 1U, 9);
+        link->probe_at = c->now + (HG_SECOND << link->probes);
+        hg_wake_at(c, link->probe_at);
+    }
+}
+
+void hg_link_tend(hg_client *c) {
+    for (unsigned i = 0; i < HG_ERRANDS; i++) {
+        hg_errand *e = &c->link.errands[i];
+        if (!e->active || !hg_is_due(c, e->due)) {
+            continue;
+        }
+        if (e->awaited) {
+            time_out(c, e);
+        }
+        if (hg_link_can_send(c, i)) {
+            send_copy(c, i);
+        }
+    }
+    probe(c);
+}
+
+/* Takes an edge's word about the present copy of an errand that is no answer to it. */
+static void take_notice(hg_client *c, hg_errand *e, const hg_reply *reply) {
+    if (reply->kind == HG_REPLY_HINT) {
+        if (c->datagrams.doubted &&
+            !e->corrected) { /* a repeat would spoil the write's proof after a salvage */
+            e->corrected = true;
+            e->due = c->now + HG_SECOND + 4 * hg_link_timeout(c);
+        }
+    } else if (reply->kind == HG_REPLY_AGAIN) {
+        if (!e->corrected) {
+            e->corrected = true;
+            repeat_now(c, e);
+        }
+    } else if (reply->type == HG_TYPE_HELD) {
+        e->awaited = false;
+        e->due = c->now + back_off(c, hg_max(HELD_MS, 2 * hg_link_timeout(c)), e->tries);
+    } else if (reply->type == HG_TYPE_CUT_OFF) {
+        e->awaited = false;
+        hg_link_leave_edge(c, e->edge);
+    } else if (reply->type == HG_TYPE_TOO_LARGE) {
+        e->too_large = true;
+        repeat_now(c, e);
+    }
+}
+
+void hg_link_take_reply(hg_client *c, const hg_reply *reply) {
+    const hg_sent *sent = reply->to;
+    hg_errand *e = sent->errand < HG_ERRANDS ? &c->link.errands[sent->errand] : NULL;
+    bool current = e != NULL && e->active && e->serial == sent->serial;
+    if (reply->first && reply->kind != HG_REPLY_HINT) {
+        count_trip(&c->link, c->now - sent->at);
+    }
+    if (reply->kind == HG_REPLY_FRAME || (reply->kind == HG_REPLY_AGAIN && e == NULL)) {
+        c->link.misses = 0;
+    }
+    if (current && reply->first && reply->kind != HG_REPLY_FRAME && sent->errand == HG_ERRAND_WRITE) {
+        hg_writer_turned_away(c);
+    }
+    if (current && !e->on_stream && e->edge == sent->edge) {
+        take_notice(c, e, reply);
+    }
+    if (current && reply->type == HG_TYPE_ANSWER) {
+        c->link.edge = sent->edge; /* it knows of any command that it has announced */
+    }
+    if (reply->kind == HG_REPLY_FRAME && !hg_dispatch(c, reply->type, reply->body)) {
+        hg_report(c, HG_ERR_PROTOCOL);
+    }
+}

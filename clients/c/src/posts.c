@@ -1,0 +1,237 @@
+/* Keeps the device registered at up to three edges, any of which wakes it when a command comes.
+ * So two of them may fail unnoticed. docs/reference/listening.md has the exchange. */
+#include "client.h"
+
+enum {
+    CHECK_BY_TCP_S = 1200,
+    CHECK_BY_UDP_S = 1800,
+    LIFE_BY_TCP_S = 12 * 3600,
+    LIFE_MARGIN_S = 600, /* by UDP, beyond the next check */
+    MOST_REPEATS = 2,
+    LEAST_PAUSE_MS = 500
+};
+
+/* Anybody on the path can forge the answer to a line's check. So a post registers again after this long. */
+#define LONGEST_UNSEALED_MS (2 * HG_HOUR)
+
+static bool by_tcp(const hg_client *c) {
+    return c->config.wake == HG_WAKE_BY_TCP;
+}
+
+unsigned hg_posts_count(const hg_client *c) {
+    bool woken = hg_reader_is_on(c) && c->config.wake != HG_WAKE_BY_WRITES;
+    return woken ? (unsigned)hg_min(c->config.edge_count, HG_LINES) : 0;
+}
+
+static unsigned check_seconds(const hg_client *c) {
+    if (c->config.check_seconds != 0) {
+        return c->config.check_seconds;
+    }
+    return by_tcp(c) ? CHECK_BY_TCP_S : CHECK_BY_UDP_S;
+}
+
+static bool is_standing(const hg_post *post) {
+    return post->state == HG_POST_REGISTERED || post->state == HG_POST_CHECKING;
+}
+
+static bool any_is_standing(const hg_client *c) {
+    for (unsigned i = 0; i < hg_posts_count(c); i++) {
+        if (is_standing(&c->posts[i])) {
+            return true;
+        }
+    }
+    return false;
+}
+
+static bool has_post_at(const hg_client *c, uint8_t edge) {
+    for (unsigned i = 0; i < hg_posts_count(c); i++) {
+        if (c->posts[i].edge == edge) {
+            return true;
+        }
+    }
+    return false;
+}
+
+static void enter(hg_client *c, hg_post *post, hg_post_state state, uint64_t for_ms) {
+    post->state = state;
+    post->due = c->now + for_ms;
+    hg_wake_at(c, post->due);
+}
+
+void hg_posts_resume(hg_client *c) {
+    uint8_t edge = c->link.edge;
+    for (unsigned i = 0; i < HG_LINES; i++) {
+        c->posts[i] = (hg_post){.edge = edge, .failing_since = HG_NEVER};
+        edge = hg_edge_after(c, edge);
+    }
+    c->unwoken.since = HG_NEVER;
+}
+
+void hg_posts_restart(hg_client *c) {
+    for (unsigned i = 0; i < hg_posts_count(c); i++) {
+        hg_post *post = &c->posts[i];
+        post->sent.live = post->spread = false;
+        if (post->state != HG_POST_IDLE) {
+            enter(c, post, HG_POST_IDLE, 0);
+        }
+    }
+}
+
+void hg_post_fail(hg_client *c, hg_post *post) {
+    hg_line_close(c, post);
+    c->datagrams.marks[post->edge] = 0; /* it may restart */
+    if (post->failing_since == HG_NEVER) {
+        post->failing_since = c->now;
+        for (unsigned i = 0; i < hg_posts_count(c); i++) { /* the device's own link may have changed */
+            if (c->posts[i].state == HG_POST_REGISTERED) {
+                c->posts[i].spread = false;
+                enter(c, &c->posts[i], HG_POST_REGISTERED, 0);
+            }
+        }
+    }
+    uint8_t edge = hg_edge_after(c, post->edge);
+    while (edge != post->edge && has_post_at(c, edge)) {
+        edge = hg_edge_after(c, edge);
+    }
+    post->edge = edge;
+    post->repeats = 0;
+    post->sent.live = false;
+    post->state = HG_POST_IDLE;
+    uint64_t longest = any_is_standing(c) ? HG_HOUR : 5 * HG_MINUTE;
+    uint64_t pause = hg_min(hg_max((c->now - post->failing_since) / 4, LEAST_PAUSE_MS), longest);
+    enter(c, post, HG_POST_IDLE, pause / 2 + hg_random_below(c, pause / 2));
+}
+
+static uint64_t patience(const hg_client *c) {
+    uint64_t wait = hg_max(HG_SECOND, 2 * hg_link_timeout(c));
+    return by_tcp(c) ? 5 * wait : wait; /* TCP needs time to connect, and to repeat what is lost */
+}
+
+/* Checks are spread over the interval, so that one of them soon notices a link that has died without a word.
+ */
+static void rest(hg_client *c, hg_post *post) {
+    uint64_t every = check_seconds(c) * HG_SECOND;
+    if (!post->spread) {
+        every = every * (uint64_t)(post - c->posts + 1) / hg_posts_count(c);
+    }
+    post->spread = true;
+    enter(c, post, HG_POST_REGISTERED, every);
+}
+
+void hg_post_echoed(hg_client *c, hg_post *post) {
+    if (post->state == HG_POST_CHECKING) {
+        rest(c, post);
+    }
+}
+
+static void send_listen(hg_client *c, hg_post *post) {
+    const hg_platform *platform = c->config.platform;
+    hg_frame frame;
+    uint16_t seconds = (uint16_t)(by_tcp(c) ? LIFE_BY_TCP_S : check_seconds(c) + LIFE_MARGIN_S);
+    hg_encode_listen(&frame, (uint32_t)(post - c->posts), c->reader.place.commit, seconds,
+                     hg_text(c->config.command_prefix));
+    int sent = 1;
+    if (by_tcp(c)) {
+        sent = hg_line_send(c, post, &frame);
+    } else {
+        platform->udp_send(platform->context, post->edge,
+                           hg_datagram_seal(c, &frame, post->edge, &post->sent));
+    }
+    if (sent < 0) {
+        hg_post_fail(c, post);
+    } else if (sent > 0 || post->state != HG_POST_DIALLING) {
+        enter(c, post, sent > 0 ? HG_POST_ASKING : HG_POST_DIALLING, patience(c));
+    }
+}
+
+static void time_out(hg_client *c, hg_post *post) {
+    if (post->state == HG_POST_REGISTERED && by_tcp(c) && c->now - post->told_at < LONGEST_UNSEALED_MS) {
+        enter(c, post, HG_POST_CHECKING, patience(c));
+        if (hg_line_send(c, post, NULL) <= 0) {
+            hg_post_fail(c, post);
+        }
+    } else if (post->state == HG_POST_REGISTERED) {
+        post->state = HG_POST_IDLE;
+    } else if (!by_tcp(c) && post->failing_since == HG_NEVER && post->repeats < MOST_REPEATS) {
+        post->repeats++;
+        post->state = HG_POST_IDLE;
+    } else {
+        hg_post_fail(c, post);
+    }
+}
+
+static void take_news(hg_client *c, hg_post *post, const hg_news *news) {
+    post->told_at = c->now;
+    post->failing_since = HG_NEVER;
+    if (news->newest > c->reader.place.commit) {
+        hg_reader_hear(c, news->newest);
+        c->link.edge = post->edge; /* it works, which the others may not */
+    }
+    if (post->state == HG_POST_ASKING && news->registered) {
+        post->repeats = 0;
+        rest(c, post);
+    } else if (post->state == HG_POST_ASKING) { /* pause if that keeps happening */
+        enter(c, post, HG_POST_IDLE, (UINT64_C(50) << post->repeats) - 50);
+        post->repeats = (uint8_t)hg_min(post->repeats + 1U, 12);
+    } else if (post->state != HG_POST_IDLE && !news->registered) {
+        post->spread = false;
+        enter(c, post, HG_POST_IDLE, 0);
+    }
+}
+
+void hg_post_take_reply(hg_client *c, hg_post *post, const hg_reply *reply) {
+    hg_news news;
+    if (reply->kind == HG_REPLY_AGAIN && post->state == HG_POST_ASKING && post->repeats < MOST_REPEATS) {
+        post->repeats++;
+        enter(c, post, HG_POST_IDLE, 0);
+    } else if (reply->kind != HG_REPLY_FRAME || reply->type == HG_TYPE_HELD) {
+        return;
+    } else if (reply->type == HG_TYPE_NEWS && hg_decode_news(reply->body, &news) &&
+               news.result == HG_RESULT_OK) {
+        take_news(c, post, &news);
+    } else {
+        hg_post_fail(c, post);
+    }
+}
+
+/* While no edge can wake the device, it reads now and then instead. */
+static void read_unwoken(hg_client *c) {
+    if (any_is_standing(c) || hg_posts_count(c) == 0) {
+        c->unwoken.since = HG_NEVER;
+        return;
+    }
+    if (c->unwoken.since == HG_NEVER) {
+        c->unwoken.since = c->now;
+    } else if (hg_is_due(c, c->unwoken.read_at)) {
+        hg_reader_hear(c, HG_NEWEST_UNKNOWN);
+        hg_wake_at(c, c->now);
+    } else {
+        return;
+    }
+    uint64_t pause = hg_max((c->now - c->unwoken.since) / 4, 5 * HG_SECOND);
+    c->unwoken.read_at = c->now + hg_min(pause, check_seconds(c) * HG_SECOND);
+    hg_wake_at(c, c->unwoken.read_at);
+}
+
+void hg_posts_tend(hg_client *c) {
+    for (unsigned i = 0; i < hg_posts_count(c); i++) {
+        hg_post *post = &c->posts[i];
+        if (post->state != HG_POST_IDLE && hg_is_due(c, post->due)) {
+            time_out(c, post);
+        }
+        bool wanted = post->state == HG_POST_IDLE && hg_reader_is_caught_up(c) && hg_is_due(c, post->due);
+        if ((wanted || post->state == HG_POST_DIALLING) && hg_has_ticket(c)) {
+            send_listen(c, post);
+        }
+    }
+    read_unwoken(c);
+}
+
+bool hg_posts_are_busy(const hg_client *c) {
+    for (unsigned i = 0; i < hg_posts_count(c); i++) {
+        if (c->posts[i].state != HG_POST_IDLE && c->posts[i].state != HG_POST_REGISTERED) {
+            return true;
+        }
+    }
+    return false;
+}
