@@ -1,0 +1,307 @@
+package drill
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/lab/cmeter"
+	"corvale.example/harrowgate/internal/lab/drill/audit"
+	"corvale.example/harrowgate/internal/lab/drill/link"
+	"corvale.example/harrowgate/internal/lab/drill/observe"
+	"corvale.example/harrowgate/internal/lab/drill/record"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/local/localtest"
+	"corvale.example/harrowgate/internal/lab/scenario"
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+var cMeterCount = flag.Int("meters", 24, "how many copies of the C client's meter go through every-fault's faults")
+
+const (
+	// A meter is killed after cMeterLife on average, and in one of so many writes to its state file.
+	cMeterLife     = 8 * time.Second
+	cMeterCutOneIn = 150
+	cMeterCommands = 4
+)
+
+// cMetersPlan is every-fault with one group of meters in place of its gateways. They have four times as many credentials as slots.
+func cMetersPlan(t *testing.T) *Plan {
+	everyFault, err := NewPlan("every-fault", scenario.Overrides{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	text := fmt.Sprintf(`seed = %d
+duration = %g
+drain = %g
+table_cap = %d
+[[consumer]]
+name = "billing"
+[[group]]
+name = "meters"
+count = %d
+start = [0, 1.5]
+backlog = [0, 5]
+interval = 1
+skew = 10
+topic_choice = "own"
+payload = [[99, 16, 300], [1, 1000, 20000]]
+`, everyFault.Seed, everyFault.Duration, everyFault.Drain, max(1, *cMeterCount/4), *cMeterCount)
+	for i, event := range strings.Split(everyFault.Text(), "[[event]]")[1:] {
+		if everyFault.Events[i].OnCluster() {
+			text += "[[event]]" + event
+		}
+	}
+	file := filepath.Join(t.TempDir(), "c-meters.toml")
+	if err := os.WriteFile(file, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	p, err := NewPlan(file, scenario.Overrides{})
+	if err != nil || len(p.clusterEvents()) != len(everyFault.clusterEvents()) {
+		t.Fatalf("the plan lacks some of the faults: %v", err)
+	}
+	return p
+}
+
+// troubledLink is that of every-fault's troubled gateways.
+func troubledLink(toEdge bool) (delays []time.Duration) {
+	if loss := map[bool]float64{true: 0.01, false: 0.05}[toEdge]; rand.Float64() < loss {
+		return nil
+	}
+	for len(delays) == 0 || len(delays) == 1 && rand.Float64() < 0.02 {
+		delay := 10*time.Millisecond + rand.N(90*time.Millisecond)
+		if rand.Float64() < 0.02 {
+			delay += rand.N(time.Second)
+		}
+		delays = append(delays, delay)
+	}
+	return delays
+}
+
+// A cFleet is processes of clients/c/build/meter, which a shard's record describes.
+type cFleet struct {
+	*Plan
+	programs, dir, edges string
+	start                time.Time
+
+	kills, cuts, commands, doubtful atomic.Int64
+}
+
+// A cMeter is one device, across its boots.
+type cMeter struct {
+	*cFleet
+	id       scenario.ID
+	name     string
+	due      []time.Duration // by write
+	outcomes []cmeter.Report
+	heard    []cmeter.Report // each command's first report
+}
+
+func (f *cFleet) newMeter(t *testing.T, cluster *local.Cluster, i int) *cMeter {
+	d := f.Gateway(0, i)
+	m := &cMeter{cFleet: f, id: d.ID, name: string(audit.AppendCredential(nil, f.Scenario, d.ID))}
+	m.due = slices.Repeat([]time.Duration{scenario.Seconds(d.Start)}, d.Backlog)
+	for at, n := d.NextTick(); n > 0; at, n = d.NextTick() {
+		m.due = append(m.due, slices.Repeat([]time.Duration{scenario.Seconds(at)}, n)...)
+	}
+	credential, err := cluster.Authority.Issue(pki.Identity{Name: m.name, Role: pki.RoleGateway, Topics: []string{m.topic()}, Follow: []string{m.prefix()}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := os.WriteFile(m.file(".pem"), credential.PEM(), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return m
+}
+
+func (m *cMeter) topic() string  { return m.Groups[0].TopicName(m.Topic(m.id, 0)) }
+func (m *cMeter) prefix() string { return fmt.Sprintf("commands/%d/", m.id.Index()) }
+func (m *cMeter) file(extension string) string {
+	return filepath.Join(m.dir, fmt.Sprint(m.id.Index(), extension))
+}
+
+func (m *cMeter) done() bool { return len(m.outcomes) == len(m.due) && len(m.heard) == cMeterCommands }
+
+// run boots the meter again and again, until it has stored its writes and heard its commands.
+func (m *cMeter) run(ctx context.Context) error {
+	for !m.done() {
+		if err := cmp.Or(m.boot(ctx), link.Sleep(ctx, rand.N(500*time.Millisecond))); err != nil {
+			return fmt.Errorf("%s, with %d of %d outcomes and %d commands: %w", m.name, len(m.outcomes), len(m.due), len(m.heard), err)
+		}
+	}
+	return nil
+}
+
+func (m *cMeter) boot(ctx context.Context) error {
+	wake := []string{"writes", "udp", "tcp"}[m.id.Index()%3]
+	if wake == "writes" && len(m.outcomes) == len(m.due) { // it has no write left to be woken by
+		wake = "udp"
+	}
+	ctx, powerOff := context.WithTimeout(ctx, time.Duration(rand.ExpFloat64()*float64(cMeterLife)))
+	defer powerOff()
+	cmd := exec.Command(filepath.Join(m.programs, "meter"), "--credential", m.file(".pem"), "--state", m.file(".state"), "--edges", m.edges,
+		"--resume", "--hex", "--max-line", "20000", "--follow", m.prefix(), "--wake", wake, m.topic())
+	cmd.Env = append(os.Environ(), "LD_PRELOAD="+filepath.Join(m.programs, "power_cut.so"), fmt.Sprint("POWER_CUT_ONE_IN=", cMeterCutOneIn))
+	p, err := cmeter.Start(cmd)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, p.Kill)
+	go func() {
+		for n := 0; n < len(m.due) && link.Sleep(ctx, m.due[n]-time.Since(m.start)) == nil; n++ {
+			_, _ = fmt.Fprintf(p.Input, "%x\n", m.Payload(nil, m.id, uint64(n))) // it fails only once the meter is dead
+		}
+	}()
+	for r := range p.Reports {
+		if err = cmp.Or(err, m.take(r)); err != nil || m.done() {
+			powerOff()
+		}
+	}
+	switch _, ended := p.Wait(); {
+	case ended == nil || ended.Error() != "signal: killed":
+		return fmt.Errorf("it has ended by itself, with %w:\n%s", ended, p.Log())
+	case strings.Contains(p.Log(), "the power is cut"):
+		m.cuts.Add(1)
+	case !m.done():
+		m.kills.Add(1)
+	}
+	return err
+}
+
+// take checks what the audit cannot: that a meter's reports agree with each other, and with the commands that were sent.
+func (m *cMeter) take(r cmeter.Report) error {
+	outcomes, heard := uint64(len(m.outcomes)), len(m.heard)
+	switch {
+	case r.Outcome != "" && r.Line == outcomes+1:
+		m.outcomes = append(m.outcomes, r)
+	case r.Outcome != "" && r.Line == outcomes && fmt.Sprint(r) == fmt.Sprint(m.outcomes[r.Line-1]):
+	case r.Event == "doubtful" && heard > 0 && r.Commit == m.heard[heard-1].Commit:
+	case (r.Event == "command" || r.Event == "doubtful") && r.Payload == fmt.Sprint(heard):
+		m.heard = append(m.heard, r)
+		map[string]*atomic.Int64{"command": &m.commands, "doubtful": &m.doubtful}[r.Event].Add(1)
+	default:
+		return fmt.Errorf("it has reported %+v", r)
+	}
+	return nil
+}
+
+func (m *cMeter) tally(t *testing.T) record.Device {
+	tally := audit.Tally{Device: record.Device{ID: m.id}}
+	for n, r := range m.outcomes {
+		switch {
+		case r.Outcome != "stored":
+			t.Errorf("write %d of %s is %s", n, m.name, r.Outcome)
+			tally.Ended(uint64(n), record.Unknown)
+		case r.Commit == 0:
+			tally.Ended(uint64(n), record.ReplyLost)
+		default:
+			tally.Replied(uint64(n), audit.Reply{Commit: r.Commit, Offset: r.Offset, Session: r.Session, Request: 1})
+		}
+	}
+	return tally.Device
+}
+
+// command sends each meter its commands, spread over the run.
+func (f *cFleet) command(ctx context.Context, cluster *local.Cluster, meters []*cMeter) error {
+	issued, err := cluster.Authority.Issue(pki.Identity{Name: "control", Role: pki.RoleGateway, Topics: []string{"commands/"}})
+	if err != nil {
+		return err
+	}
+	credential, err := client.ParseCredential(issued.PEM())
+	if err != nil {
+		return err
+	}
+	control, err := client.New(client.Config{Edges: cluster.Gateways(), Credential: credential})
+	if err != nil {
+		return err
+	}
+	defer control.Kill()
+	var sending errgroup.Group
+	for _, m := range meters {
+		sending.Go(func() error {
+			for n := range cMeterCommands {
+				if err := link.Sleep(ctx, rand.N(scenario.Seconds(f.Duration)/cMeterCommands)); err != nil {
+					return err
+				}
+				if _, err := control.Publish(ctx, m.prefix()+"valve", fmt.Append(nil, n)); err != nil {
+					return fmt.Errorf("command %d for %s: %w", n, m.name, err)
+				}
+			}
+			return nil
+		})
+	}
+	return sending.Wait()
+}
+
+func TestCMetersThatLosePowerPassTheAuditThroughEveryFault(t *testing.T) {
+	library := cmeter.OpenSSL
+	if os.Getenv(cmeter.MbedTLSVariable) != "" {
+		library = cmeter.MbedTLS
+	}
+	f := &cFleet{programs: cmeter.Build(t, library), Plan: cMetersPlan(t), dir: t.TempDir()}
+	t.Parallel()
+	cluster := localtest.Start(t, local.Options{Sessions: f.TableCap, Faults: true, Seed: f.Seed})
+	for _, edge := range cluster.Gateways() {
+		relay := cmeter.NewRelay(t, edge)
+		relay.SetFate(troubledLink)
+		f.edges = strings.TrimPrefix(f.edges+","+relay.Address, ",")
+	}
+	var meters []*cMeter
+	for i := range *cMeterCount {
+		meters = append(meters, f.newMeter(t, cluster, i))
+	}
+	watching, err := newObservers(t.Context(), f.Plan, cluster.Config, AllGroups)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer watching.close()
+
+	f.start = time.Now()
+	watching[0].Start(t.Context(), f.start)
+	limited, cancel := context.WithTimeout(t.Context(), scenario.Seconds(f.Duration+f.Drain))
+	defer cancel()
+	parts, ctx := errgroup.WithContext(limited)
+	gang := &gang{runner: &runner{Plan: f.Plan, own: cluster}, watching: watching, start: f.start, working: parts}
+	parts.Go(func() error { return gang.run(ctx) })
+	parts.Go(func() error { return f.command(ctx, cluster, meters) })
+	for _, m := range meters {
+		parts.Go(func() error { return m.run(ctx) })
+	}
+	if err := parts.Wait(); err != nil {
+		t.Fatal(errors.Join(err, limited.Err()))
+	}
+
+	shard := f.record(cluster.Config, f.start)
+	shard.Shard = &record.Shard{Of: 1, Groups: make([]record.Group, 1)}
+	for _, m := range meters {
+		shard.Shard.Devices = append(shard.Shard.Devices, m.tally(t))
+	}
+	observed := f.record(cluster.Config, f.start)
+	watching.finish(observed, func(_ int, o *observe.Observer) *record.Observer { return o.Finish(t.Context(), nil) })
+	set, err := record.Gather([]*record.Record{shard, observed})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if found := audit.Check(set); len(found) > 0 {
+		t.Errorf("the audit has found %+v", found)
+	}
+	if f.kills.Load() == 0 || f.cuts.Load() == 0 {
+		t.Error("no meter was killed, or none while it was saving")
+	}
+	t.Logf("%d meters on %s stored %d records through %d faults of the cluster, in %.0f s. They were killed %d times at random and %d times while saving. They ran %d commands, and reported %d more as doubtful.",
+		len(meters), library, observed.Observer.Groups[0].Count, len(gang.saboteurs[0].faults), shard.Ended.Seconds(), f.kills.Load(), f.cuts.Load(), f.commands.Load(), f.doubtful.Load())
+}
