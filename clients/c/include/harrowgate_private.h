@@ -62,6 +62,7 @@ typedef struct {
     uint64_t expires;        /* when it does */
     bool reported, withheld; /* that command */
     bool fetched_again;      /* a command that expired on the way */
+    bool unsaved;            /* it has learnt something that would spare the next boot a request */
     bool missed;             /* HG_EVENT_COMMANDS_MISSED is due */
 } hg_reader;
 
@@ -93,7 +94,7 @@ typedef struct {
     bool corrected; /* it has been sent again for its date or mark since the last timeout */
     uint8_t edge, tries;
     uint8_t serial; /* changes with the request's content */
-    uint64_t sent_at, due;
+    uint64_t began, sent_at, due;
 } hg_errand;
 
 enum {
@@ -114,17 +115,16 @@ typedef struct {
     /* Not saved. */
     uint8_t stride; /* from one edge to the next */
     uint8_t probes;
-    uint64_t probe_at;     /* when to try whether datagrams pass again */
-    uint64_t silent_since; /* or HG_NEVER */
+    uint64_t probe_at; /* when to try whether datagrams pass again */
 } hg_link;
 
 /* A datagram that may be answered. */
 typedef struct {
     uint8_t echo[HG_ECHO_SIZE];
-    uint64_t at;
-    uint8_t edge, errand, serial;
+    uint32_t at; /* the timer's low bits, which are enough within a ticket's life */
+    uint8_t edge, serial;
     uint8_t replies; /* a bit for each count that has come */
-    bool live, hinted;
+    unsigned errand : 2, live : 1, hinted : 1;
 } hg_sent;
 
 /* src/datagram.c */
@@ -155,12 +155,12 @@ typedef struct {
 
 /* src/stream.c */
 typedef struct {
-    uint8_t header[6], body[HG_MAX_TICKET + 16];
     uint32_t got;     /* of the present frame */
     bool to_commands; /* its body goes into the command buffer */
     bool asked;       /* for a ticket */
     uint8_t asks, timeouts;
     uint64_t ask_at, keep_until, heard_at;
+    uint8_t header[6], body[HG_MAX_TICKET + 10];
 } hg_stream;
 
 typedef enum {
@@ -202,21 +202,22 @@ typedef struct {
     uint8_t cluster[HG_ID_SIZE];
     uint64_t seen; /* a recent commit number of that cluster */
 
-    hg_store store;
-    hg_pass pass;
+    /* The busiest parts come first, since a Cortex-M reaches those with shorter instructions. */
+    hg_link link;
+    hg_connection connection;
     hg_writer writer;
     hg_reader reader;
-    hg_link link;
-    hg_datagrams datagrams;
-    hg_connection connection;
-    hg_stream stream;
-    hg_post posts[HG_LINES];
+    hg_renewal renewal;
+    hg_store store;
     struct {
         uint64_t since, read_at;
     } unwoken; /* while no post is registered */
-    hg_renewal renewal;
-    uint8_t
-        packet[3 + HG_MAX_DATAGRAM]; /* whatever is being sent or received, after room for a line's prefix */
+    hg_stream stream;
+    hg_pass pass;
+    hg_datagrams datagrams;
+    hg_post posts[HG_LINES];
+    /* Whatever is being sent or received, after room for a line's prefix. */
+    uint8_t packet[3 + HG_MAX_DATAGRAM];
 } hg_client;
 
 #endif

@@ -2,10 +2,6 @@
 
 #include <string.h>
 
-hg_bytes hg_bytes_of(const void *data, size_t size) {
-    return (hg_bytes){data, size};
-}
-
 hg_bytes hg_text(const char *text) {
     return hg_bytes_of(text, strlen(text));
 }
@@ -29,10 +25,6 @@ void hg_set_number(uint8_t *data, uint64_t number, size_t size) {
     }
 }
 
-hg_input hg_input_of(hg_bytes bytes) {
-    return (hg_input){bytes, false};
-}
-
 hg_bytes hg_take(hg_input *in, size_t size) {
     hg_bytes taken = {in->rest.data, 0};
     if (size > in->rest.size) {
@@ -44,6 +36,10 @@ hg_bytes hg_take(hg_input *in, size_t size) {
         in->rest.size -= size;
     }
     return taken;
+}
+
+void hg_skip(hg_input *in, size_t size) {
+    hg_take(in, size);
 }
 
 void hg_take_into(hg_input *in, uint8_t *out, size_t size) {
@@ -80,10 +76,6 @@ hg_bytes hg_take_text(hg_input *in) {
     return hg_take(in, hg_take_u8(in));
 }
 
-hg_output hg_output_to(uint8_t *data, size_t capacity) {
-    return (hg_output){data, 0, capacity, false};
-}
-
 void hg_put(hg_output *out, hg_bytes bytes) {
     if (bytes.size > out->capacity - out->size) {
         out->overrun = true;
@@ -99,13 +91,25 @@ void hg_put_number(hg_output *out, uint64_t number, size_t size) {
     hg_put(out, hg_bytes_of(bytes, size));
 }
 
-void hg_put_text(hg_output *out, hg_bytes text) {
-    hg_put_number(out, text.size, 1);
-    hg_put(out, text);
+void hg_put_u8(hg_output *out, size_t number) {
+    hg_put_number(out, number, 1);
 }
 
-hg_bytes hg_written(const hg_output *out) {
-    return hg_bytes_of(out->data, out->size);
+void hg_put_u16(hg_output *out, size_t number) {
+    hg_put_number(out, number, 2);
+}
+
+void hg_put_u32(hg_output *out, size_t number) {
+    hg_put_number(out, number, 4);
+}
+
+void hg_put_u64(hg_output *out, uint64_t number) {
+    hg_put_number(out, number, 8);
+}
+
+void hg_put_text(hg_output *out, hg_bytes text) {
+    hg_put_u8(out, text.size);
+    hg_put(out, text);
 }
 
 uint32_t hg_crc32(uint32_t crc, hg_bytes bytes) {

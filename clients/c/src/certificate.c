@@ -7,7 +7,9 @@ enum {
     UTC_TIME = 0x17,
     SEQUENCE = 0x30,
     URI = 0x86,
-    EXTENSIONS = 0xa3
+    EXTENSIONS = 0xa3,
+
+    LAST_YEAR = 2105 /* of dates in 32 bits */
 };
 
 static const uint8_t common_name[] = {0x55, 0x04, 0x03};
@@ -46,26 +48,26 @@ static bool take_identifier(hg_input *in, const uint8_t wanted[3]) {
     return hg_equal(take_element(in, NULL).rest, hg_bytes_of(wanted, 3));
 }
 
-static uint64_t take_digits(hg_input *in, size_t count) {
+static uint32_t take_digits(hg_input *in, size_t count) {
     hg_input digits = hg_input_of(hg_take(in, count));
-    return hg_take_decimal(&digits);
+    return (uint32_t)hg_take_decimal(&digits);
 }
 
 static uint32_t take_time(hg_input *validity) {
     uint8_t tag = 0;
     hg_input in = take_element(validity, &tag);
-    uint64_t year = tag == UTC_TIME ? 2000 + take_digits(&in, 2) : take_digits(&in, 4);
-    uint64_t month = take_digits(&in, 2);
+    uint32_t year = tag == UTC_TIME ? 2000 + take_digits(&in, 2) : take_digits(&in, 4);
+    uint32_t month = take_digits(&in, 2);
     if (month <= 2) { /* a year that begins in March has its leap day last */
         year--;
         month += 12;
     }
-    uint64_t days = 365 * year + year / 4 - year / 100 + year / 400 + (153 * (month - 3) + 2) / 5 - 719469;
-    uint64_t time = days + take_digits(&in, 2);
+    uint32_t days = 365 * year + year / 4 - year / 100 + year / 400 + (153 * (month - 3) + 2) / 5 - 719469;
+    uint32_t time = days + take_digits(&in, 2);
     time = time * 24 + take_digits(&in, 2);
     time = time * 60 + take_digits(&in, 2);
     time = time * 60 + take_digits(&in, 2);
-    return (uint32_t)hg_min(time, UINT32_MAX);
+    return year < LAST_YEAR ? time : UINT32_MAX;
 }
 
 static hg_bytes find_name(hg_input subject) {

@@ -28,11 +28,23 @@ void hg_read_timer(hg_client *c) {
     c->now = hg_max(c->now, platform->now_ms(platform->context));
 }
 
-uint64_t hg_random_below(const hg_client *c, uint64_t limit) {
+uint64_t hg_after(const hg_client *c, uint32_t ms) {
+    return c->now + ms;
+}
+
+uint32_t hg_since(const hg_client *c, uint64_t time) {
+    return time < c->now ? (uint32_t)hg_min(c->now - time, UINT32_MAX) : 0;
+}
+
+uint32_t hg_random_below(const hg_client *c, uint32_t limit) {
     const hg_platform *platform = c->config.platform;
-    uint8_t bytes[8];
+    uint8_t bytes[4];
     platform->random(platform->context, bytes, sizeof bytes);
-    return limit == 0 ? 0 : hg_number_at(bytes, sizeof bytes) % limit;
+    return limit == 0 ? 0 : (uint32_t)hg_number_at(bytes, sizeof bytes) % limit;
+}
+
+uint32_t hg_up_to(const hg_client *c, uint32_t ms) {
+    return ms - hg_random_below(c, ms / 2);
 }
 
 uint64_t hg_short_hash(const hg_client *c, hg_bytes data) {
@@ -162,13 +174,16 @@ static bool take_event(hg_client *c, hg_event *event) {
 }
 
 hg_status hg_poll(hg_client *client, hg_event *event) {
-    static void (*const steps[])(hg_client *) = {receive,      hg_renewal_tend, hg_reader_tend,
-                                                 hg_link_tend, hg_posts_tend,   hg_stream_tend};
     *event = (hg_event){.type = HG_EVENT_NONE, .wake_at = HG_NEVER};
     client->wake_at = HG_NEVER;
-    for (size_t i = 0; i < sizeof steps / sizeof steps[0] && !client->stopped; i++) {
+    if (!client->stopped) {
         hg_read_timer(client);
-        steps[i](client);
+        receive(client);
+        hg_renewal_tend(client);
+        hg_reader_tend(client);
+        hg_link_tend(client);
+        hg_posts_tend(client);
+        hg_stream_tend(client);
     }
     if (client->stopped) {
         return HG_ERR_FLASH;
@@ -178,11 +193,6 @@ hg_status hg_poll(hg_client *client, hg_event *event) {
 }
 
 bool hg_is_busy(const hg_client *client) {
-    for (size_t i = 0; i < HG_ERRANDS; i++) {
-        if (client->link.errands[i].active) {
-            return true;
-        }
-    }
-    return client->wake_at <= client->now || hg_posts_are_busy(client) ||
+    return hg_link_is_busy(client) || client->wake_at <= client->now || hg_posts_are_busy(client) ||
            (client->connection.state != HG_TLS_CLOSED && !hg_stream_is_idle(client));
 }

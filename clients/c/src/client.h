@@ -6,7 +6,7 @@
 #include "certificate.h"
 #include "wire.h"
 
-#define HG_SECOND UINT64_C(1000)
+#define HG_SECOND UINT32_C(1000)
 #define HG_MINUTE (60 * HG_SECOND)
 #define HG_HOUR (60 * HG_MINUTE)
 
@@ -17,14 +17,19 @@ bool hg_is_due(hg_client *c, uint64_t time);
 void hg_report(hg_client *c, hg_status trouble);
 /* Reads the timer again, after something that may have taken a while. */
 void hg_read_timer(hg_client *c);
-uint64_t hg_random_below(const hg_client *c, uint64_t limit);
+/* The time so long from now, and how long ago a time was. Durations have 32 bits, and stop at 49 days. */
+uint64_t hg_after(const hg_client *c, uint32_t ms);
+uint32_t hg_since(const hg_client *c, uint64_t time);
+uint32_t hg_random_below(const hg_client *c, uint32_t limit);
+/* Returns from half of a duration to the whole. */
+uint32_t hg_up_to(const hg_client *c, uint32_t ms);
 /* The first eight bytes of a SHA-256. */
 uint64_t hg_short_hash(const hg_client *c, hg_bytes data);
 /* Passes on an answer to an errand, which came by either way. Returns false if it is malformed. */
 bool hg_dispatch(hg_client *c, uint8_t type, hg_bytes body);
 void hg_greeted(hg_client *c, const hg_greeting *greeting);
 
-/* saved.c. A save that fails stops the client, which then sends and reports nothing. */
+/* saved.c. A save that fails stops the client, which then sends no errand and reports nothing. */
 hg_status hg_load(hg_client *c);
 void hg_save(hg_client *c);
 void hg_save_pass(hg_client *c);
@@ -67,15 +72,14 @@ void hg_link_tend(hg_client *c);
 void hg_errand_start(hg_client *c, unsigned errand, bool too_large);
 void hg_errand_stop(hg_client *c, unsigned errand);
 /* The cluster has answered "not now": repeat after a pause that grows, and lasts at least so long. */
-void hg_errand_retry(hg_client *c, unsigned errand, uint64_t least_ms);
+void hg_errand_retry(hg_client *c, unsigned errand, uint32_t least_ms);
+bool hg_link_is_busy(const hg_client *c);
 bool hg_link_can_send(const hg_client *c, unsigned errand);
 bool hg_link_needs_stream(const hg_client *c);
 /* Tells whether unanswered datagrams are the only reason for that. */
 bool hg_link_only_misses(const hg_client *c);
 bool hg_link_awaits_stream(const hg_client *c);
-uint64_t hg_link_timeout(const hg_client *c);
-/* For how long requests have gone without an answer from the cluster. */
-uint64_t hg_link_silence(const hg_client *c);
+uint32_t hg_link_timeout(const hg_client *c);
 uint8_t hg_edge_after(const hg_client *c, uint8_t edge);
 /* Has errands go to the next edge, if they go to this one. */
 void hg_link_leave_edge(hg_client *c, uint8_t edge);

@@ -20,13 +20,13 @@ static void make_label(hg_client *c) {
     hg_output out = hg_output_to((uint8_t *)c->connection.label, sizeof c->connection.label);
     hg_put(&out, hg_text("harrowgate-device/"));
     hg_put_hex(&out, hg_bytes_of(hash, sizeof hash));
-    hg_put_number(&out, 0, 1);
+    hg_put_u8(&out, 0);
 }
 
 static void take_failure(hg_client *c, int code) {
     hg_connection_fail(c, code == HG_IO_REJECTED ? HG_ERR_REJECTED : HG_ERR_UNREACHABLE);
     if (code == HG_IO_BUSY) {
-        c->connection.dial_at = c->now + LONGEST_REDIAL_MS + hg_random_below(c, LONGEST_REDIAL_MS);
+        c->connection.dial_at = hg_after(c, hg_up_to(c, 2 * LONGEST_REDIAL_MS));
     }
 }
 
@@ -51,7 +51,8 @@ void hg_dial(hg_client *c, bool for_renewal) {
     n->dialled_at = c->now;
     int code = platform->tls_open(platform->context, n->edge, n->protocols);
     hg_read_timer(c);
-    n->deadline = c->now + (hg_max(LEAST_DIAL_MS, 6 * hg_link_timeout(c)) << hg_min(n->failures / 2U, 4));
+    n->deadline =
+        hg_after(c, hg_at_least(6 * hg_link_timeout(c), LEAST_DIAL_MS) << hg_at_most(n->failures / 2U, 4));
     hg_wake_at(c, c->now);
     if (code < 0) {
         take_failure(c, code);
@@ -112,10 +113,9 @@ void hg_connection_fail(hg_client *c, hg_status cause) {
     if (n->failures == 0) {
         n->failing_since = c->now;
     }
-    n->failures = (uint8_t)hg_min(n->failures + 1U, UINT8_MAX);
+    n->failures = (uint8_t)hg_at_most(n->failures + 1U, UINT8_MAX);
     n->edge = hg_edge_after(c, n->edge);
     /* A handshake costs as much as ten readings, so the pause goes on growing in a long outage. */
-    uint64_t pause = hg_min((uint64_t)REDIAL_MS << hg_min(n->failures, 8), LONGEST_REDIAL_MS);
-    pause = hg_max(pause, hg_min((c->now - n->failing_since) / 4, 15 * HG_MINUTE));
-    n->dial_at = c->now + pause / 2 + hg_random_below(c, pause / 2);
+    uint32_t least = hg_at_most((uint32_t)REDIAL_MS << hg_at_most(n->failures, 8), LONGEST_REDIAL_MS);
+    n->dial_at = hg_after(c, hg_up_to(c, hg_clamp(hg_since(c, n->failing_since) / 4, least, 15 * HG_MINUTE)));
 }

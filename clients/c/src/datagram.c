@@ -36,16 +36,16 @@ static hg_output begin_request(hg_client *c, uint8_t edge, hg_sent *sent) {
     const hg_platform *platform = c->config.platform;
     uint8_t id[HG_NONCE_SIZE];
     platform->random(platform->context, id, sizeof id);
-    *sent = (hg_sent){.live = true, .at = c->now, .edge = edge};
+    *sent = (hg_sent){.live = true, .at = (uint32_t)c->now, .edge = edge};
     memcpy(sent->echo, id, HG_ECHO_SIZE);
 
     hg_output out = hg_output_to(c->packet + HG_LINE_PREFIX, HG_MAX_DATAGRAM - HG_TAG_SIZE);
-    hg_put_number(&out, REQUEST, 1);
-    hg_put_number(&out, c->pass.ticket_size, 2);
+    hg_put_u8(&out, REQUEST);
+    hg_put_u16(&out, c->pass.ticket_size);
     hg_put(&out, hg_bytes_of(c->pass.ticket, c->pass.ticket_size));
     hg_put(&out, hg_bytes_of(id, sizeof id));
-    hg_put_number(&out, hg_date(c), 4);
-    hg_put_number(&out, c->datagrams.marks[edge], 2);
+    hg_put_u32(&out, hg_date(c));
+    hg_put_u16(&out, c->datagrams.marks[edge]);
     return out;
 }
 
@@ -68,22 +68,25 @@ unsigned hg_datagram_send(hg_client *c, const hg_frame *frame, uint8_t edge, uns
     const hg_platform *platform = c->config.platform;
     size_t size = hg_frame_size(frame), room = HG_MAX_DATAGRAM - hg_datagram_overhead(c);
     size_t count = size <= room ? 1 : (size - 1) / (room - PIECE_HEAD) + 1;
-    uint64_t id = count > 1 ? hg_random_below(c, UINT64_MAX) : 0;
+    uint8_t id[8];
+    if (count > 1) {
+        platform->random(platform->context, id, sizeof id);
+    }
     for (size_t index = 0; index < count; index++) {
         hg_sent *sent = &c->datagrams.sent[c->datagrams.next];
         c->datagrams.next = (uint8_t)((c->datagrams.next + 1) % HG_SENT);
         hg_output out = begin_request(c, edge, sent);
-        sent->errand = (uint8_t)errand;
+        sent->errand = errand & 3;
         sent->serial = errand < HG_ERRANDS ? c->link.errands[errand].serial : 0;
         size_t from = size * index / count, part = size * (index + 1) / count - from;
         if (count > 1) {
-            hg_put_number(&out, PIECE_HEAD - 4 + part, 4);
-            hg_put_number(&out, HG_WIRE_VERSION, 1);
-            hg_put_number(&out, HG_TYPE_PIECE, 1);
-            hg_put_number(&out, id, 8);
-            hg_put_number(&out, size, 2);
-            hg_put_number(&out, index, 1);
-            hg_put_number(&out, count, 1);
+            hg_put_u32(&out, PIECE_HEAD - 4 + part);
+            hg_put_u8(&out, HG_WIRE_VERSION);
+            hg_put_u8(&out, HG_TYPE_PIECE);
+            hg_put(&out, hg_bytes_of(id, sizeof id));
+            hg_put_u16(&out, size);
+            hg_put_u8(&out, index);
+            hg_put_u8(&out, count);
         }
         hg_put_frame(&out, frame, from, part);
         platform->udp_send(platform->context, edge, seal_request(c, &out));
@@ -105,7 +108,7 @@ static hg_sent *find_request(hg_client *c, const uint8_t *echo, hg_post **post) 
     }
     for (size_t i = 0; i < HG_SENT; i++) {
         hg_sent *sent = &c->datagrams.sent[i];
-        if (is_echoed(sent, echo) && c->now - sent->at <= ANSWERABLE_MS) {
+        if (is_echoed(sent, echo) && (uint32_t)c->now - sent->at <= ANSWERABLE_MS) {
             return sent;
         }
     }
@@ -142,7 +145,7 @@ static bool open_reply(hg_client *c, hg_sent *sent, uint8_t *datagram, size_t si
     sent->replies |= (uint8_t)(1U << count);
     if (count == RECALL_COUNT) {
         c->datagrams.marks[sent->edge] = 0;
-    } else if (c->now - sent->at <= ANSWERABLE_MS) {
+    } else if ((uint32_t)c->now - sent->at <= ANSWERABLE_MS) {
         c->datagrams.marks[sent->edge] = mark;
         hg_set_date(c, date);
     }

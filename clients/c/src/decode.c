@@ -39,9 +39,9 @@ bool hg_decode_greeting(hg_bytes body, hg_greeting *greeting) {
     hg_input in = hg_input_of(body);
     hg_take_into(&in, greeting->cluster, HG_ID_SIZE);
     greeting->commit = hg_take_u64(&in);
-    hg_take(&in, 4); /* the lease */
+    hg_skip(&in, 4); /* the lease */
     bool whole = !in.overrun;
-    hg_take(&in, 1); /* the format */
+    hg_skip(&in, 1); /* the format */
     greeting->uptime_ms = hg_take_u64(&in);
     return whole && greeting->commit != 0;
 }
@@ -75,7 +75,7 @@ bool hg_decode_answer(hg_bytes body, hg_answer *answer) {
     answer->session = hg_take_u64(&in);
     answer->commit = hg_take_u64(&in);
     answer->retry_after_ms = hg_take_u32(&in);
-    hg_take(&in, 8); /* next */
+    hg_skip(&in, 8); /* next */
     answer->has_nonce = flags & ANSWER_NONCE;
     if (answer->has_nonce) {
         hg_take_into(&in, answer->nonce, HG_ID_SIZE);
@@ -87,8 +87,8 @@ bool hg_decode_answer(hg_bytes body, hg_answer *answer) {
         answer->receipt.refused = hg_take_u16(&in);
         answer->receipt.digest = hg_take_u64(&in);
     }
-    hg_take(&in, flags & ANSWER_YIELDED ? 4 : 0);
-    hg_take(&in, flags & ANSWER_LAST_TAG ? 17 : 0);
+    hg_skip(&in, flags & ANSWER_YIELDED ? 4 : 0);
+    hg_skip(&in, flags & ANSWER_LAST_TAG ? 17 : 0);
     take_replies(&in, answer);
     uint8_t parts = in.rest.size > 0 ? hg_take_u8(&in) : 0;
     answer->voucher_seconds = parts & PART_VOUCHER ? hg_take_u32(&in) : 0;
@@ -99,19 +99,19 @@ bool hg_decode_answer(hg_bytes body, hg_answer *answer) {
 
 static void take_record(hg_input *in, bool cut, hg_delivery *delivery) {
     hg_command *command = &delivery->command;
-    hg_take(in, 16); /* time, tag */
+    hg_skip(in, 16); /* time, tag */
     command->commit = hg_take_u64(in);
     if (cut) {
         return;
     }
-    hg_take(in, 24); /* offset, session, request */
+    hg_skip(in, 24); /* offset, session, request */
     uint32_t length = hg_take_u32(in);
-    hg_take(in, length & RECORD_EXPIRY ? 8 : 0);
+    hg_skip(in, length & RECORD_EXPIRY ? 8 : 0);
     if (length & RECORD_HEADERS) {
         command->headers = hg_take(in, hg_take_u16(in));
     }
     if (length & RECORD_JUDGEMENT) {
-        hg_take(in, 8); /* the date of the expiry */
+        hg_skip(in, 8); /* the date of the expiry */
         delivery->life_ms = hg_take_u64(in);
         delivery->expired = hg_take_u8(in) & JUDGED_EXPIRED;
     }
@@ -131,7 +131,7 @@ bool hg_decode_delivery(hg_bytes body, bool cut, hg_delivery *delivery) {
     delivery->foreign = flags & DELIVERY_FOREIGN;
     delivery->place.commit = hg_take_u64(&in);
     delivery->floor = hg_take_u64(&in);
-    hg_take(&in, 8); /* head */
+    hg_skip(&in, 8); /* head */
     uint32_t count = hg_take_u32(&in);
     size_t tail = flags & DELIVERY_TAIL ? HG_DELIVERY_TAIL : 0;
     if (in.overrun || in.rest.size < tail) {
@@ -166,7 +166,7 @@ bool hg_decode_positioned(hg_bytes body, hg_positioned *positioned) {
     positioned->place.commit = hg_take_u64(&in);
     bool whole = !in.overrun;
     positioned->made = hg_take_u64(&in);
-    hg_take(&in, 1); /* flags */
+    hg_skip(&in, 1); /* flags */
     positioned->place.view = hg_take_u64(&in);
     positioned->place.accepted = hg_take_u64(&in);
     return whole;

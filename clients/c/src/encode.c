@@ -23,7 +23,7 @@ void hg_put_frame(hg_output *out, const hg_frame *frame, size_t from, size_t siz
         size -= wanted.size;
     }
     for (; size > 0; size--) {
-        hg_put_number(out, 0, 1);
+        hg_put_u8(out, 0);
     }
 }
 
@@ -31,9 +31,9 @@ static hg_output begin(hg_frame *frame, uint8_t type) {
     hg_output out = hg_output_to(frame->head, sizeof frame->head);
     frame->tail = hg_bytes_of(NULL, 0);
     frame->padding = 0;
-    hg_put_number(&out, 0, 4);
-    hg_put_number(&out, HG_WIRE_VERSION, 1);
-    hg_put_number(&out, type, 1);
+    hg_put_u32(&out, 0);
+    hg_put_u8(&out, HG_WIRE_VERSION);
+    hg_put_u8(&out, type);
     return out;
 }
 
@@ -49,7 +49,7 @@ void hg_encode_empty(hg_frame *frame, uint8_t type) {
 
 void hg_encode_ping(hg_frame *frame, uint64_t token) {
     hg_output out = begin(frame, HG_TYPE_PING);
-    hg_put_number(&out, token, 8);
+    hg_put_u64(&out, token);
     end(frame, &out);
 }
 
@@ -84,8 +84,8 @@ bool hg_is_topic(hg_bytes topic) {
 void hg_encode_write(const hg_platform *platform, hg_output *out, hg_bytes topic, hg_bytes payload) {
     uint8_t hash[HG_SHA256_SIZE];
     size_t start = out->size;
-    hg_put_number(out, 0, 8);
-    hg_put_number(out, payload.size, 4);
+    hg_put_u64(out, 0);
+    hg_put_u32(out, payload.size);
     size_t summed = out->size;
     hg_put_text(out, topic);
     hg_put(out, payload);
@@ -105,13 +105,13 @@ uint64_t hg_extend_digest(uint64_t digest, uint64_t checksum) {
 void hg_encode_registration(hg_frame *frame, const hg_registration *registration) {
     hg_output out = begin(frame, HG_TYPE_SUBMIT);
     unsigned writes = registration->write.size > 0;
-    hg_put_number(&out, 0, 8); /* no session */
+    hg_put_u64(&out, 0); /* no session */
     hg_put(&out, hg_bytes_of(registration->nonce, HG_ID_SIZE));
-    hg_put_number(&out, registration->since, 8);
-    hg_put_number(&out, registration->window, 1);
+    hg_put_u64(&out, registration->since);
+    hg_put_u8(&out, registration->window);
     hg_put(&out, hg_bytes_of(registration->finished, HG_ID_SIZE));
-    hg_put_number(&out, writes, 8); /* the first request's number */
-    hg_put_number(&out, writes, 1);
+    hg_put_u64(&out, writes); /* the first request's number */
+    hg_put_u8(&out, writes);
     frame->tail = registration->write;
     end(frame, &out);
 }
@@ -122,8 +122,8 @@ static bool is_bare(hg_place place) {
 
 static void put_rest_of_place(hg_output *out, hg_place place) {
     if (!is_bare(place)) {
-        hg_put_number(out, place.view, 8);
-        hg_put_number(out, place.accepted, 8);
+        hg_put_u64(out, place.view);
+        hg_put_u64(out, place.accepted);
     }
 }
 
@@ -135,33 +135,33 @@ void hg_encode_position(hg_frame *frame, const hg_position *position) {
     } else if (position->withheld_through != 0) {
         op = POSITION_ADVANCE_PAST_WITHHELD;
     }
-    hg_put_number(&out, position->id, 8);
-    hg_put_number(&out, is_bare(position->place) ? op : op | POSITION_HAS_PLACE, 1);
-    hg_put_number(&out, position->place.commit, 8);
+    hg_put_u64(&out, position->id);
+    hg_put_u8(&out, is_bare(position->place) ? op : op | POSITION_HAS_PLACE);
+    hg_put_u64(&out, position->place.commit);
     hg_put_text(&out, position->name);
     hg_put_text(&out, position->prefix);
     if (op == POSITION_ADVANCE_PAST_WITHHELD) {
-        hg_put_number(&out, 1, 1);
-        hg_put_number(&out, position->withheld_after, 8);
-        hg_put_number(&out, position->withheld_through, 8);
+        hg_put_u8(&out, 1);
+        hg_put_u64(&out, position->withheld_after);
+        hg_put_u64(&out, position->withheld_through);
     }
     put_rest_of_place(&out, position->place);
     if (position->made != 0) {
-        hg_put_number(&out, position->made, 8);
+        hg_put_u64(&out, position->made);
     }
     end(frame, &out);
 }
 
 static void put_fetch(hg_output *out, uint64_t id, hg_place place, hg_bytes prefix) {
-    hg_put_number(out, id, 8);
-    hg_put_number(out, place.commit, 8);
-    hg_put_number(out, 0, 8); /* until */
-    hg_put_number(out, 0, 8); /* at least */
-    hg_put_number(out, 0, 8); /* since */
-    hg_put_number(out, 1, 4); /* limit */
-    hg_put_number(out, 0, 8); /* max bytes, room */
+    hg_put_u64(out, id);
+    hg_put_u64(out, place.commit);
+    hg_put_u64(out, 0);       /* until */
+    hg_put_u64(out, 0);       /* at least */
+    hg_put_u64(out, 0);       /* since */
+    hg_put_u32(out, 1);       /* limit */
+    hg_put_u64(out, 0);       /* max bytes, room */
     hg_put_number(out, 0, 6); /* wait, ahead, replica */
-    hg_put_number(out, is_bare(place) ? 0 : FETCH_HAS_PLACE, 1);
+    hg_put_u8(out, is_bare(place) ? 0 : FETCH_HAS_PLACE);
     put_rest_of_place(out, place);
     hg_put_text(out, prefix);
 }
@@ -174,7 +174,7 @@ void hg_encode_fetch(hg_frame *frame, uint64_t id, hg_place place, hg_bytes pref
 
 void hg_encode_collect(hg_frame *frame, uint64_t id, hg_place place, hg_bytes prefix, size_t least_size) {
     hg_output out = begin(frame, HG_TYPE_COLLECT);
-    hg_put_number(&out, 0, 2);
+    hg_put_u16(&out, 0);
     put_fetch(&out, id, place, prefix);
     hg_set_number(frame->head + HG_FRAME_HEADER, out.size - HG_FRAME_HEADER - 2, 2);
     frame->padding = least_size > out.size ? least_size - out.size : 0;
@@ -183,9 +183,9 @@ void hg_encode_collect(hg_frame *frame, uint64_t id, hg_place place, hg_bytes pr
 
 void hg_encode_listen(hg_frame *frame, uint32_t id, uint64_t after, uint16_t seconds, hg_bytes prefix) {
     hg_output out = begin(frame, HG_TYPE_LISTEN);
-    hg_put_number(&out, id, 4);
-    hg_put_number(&out, after, 8);
-    hg_put_number(&out, seconds, 2);
+    hg_put_u32(&out, id);
+    hg_put_u64(&out, after);
+    hg_put_u16(&out, seconds);
     hg_put_text(&out, prefix);
     end(frame, &out);
 }

@@ -6,6 +6,7 @@ enum {
     FIRST_TRIP_MS = 500, /* until a handshake or a reply has been timed */
     LONGEST_TRIP_MS = 15000,
     LEAST_MARGIN_MS = 150,
+    LEAST_RETRY_MS = 20,
     HELD_MS = 750,
     LONGEST_BACK_OFF_MS = 4000, /* while the silence is short */
     STREAM_REPEAT_MS = 3000,
@@ -18,12 +19,12 @@ uint32_t hg_date(const hg_client *c) {
 }
 
 void hg_set_date(hg_client *c, uint32_t date) {
-    c->link.date_offset = date * HG_SECOND - c->now;
+    c->link.date_offset = (uint64_t)date * HG_SECOND - c->now;
 }
 
 bool hg_is_date_due(hg_client *c, uint32_t date) {
     uint32_t today = hg_date(c);
-    return hg_is_due(c, today < date ? c->now + (date - today) * HG_SECOND : c->now);
+    return hg_is_due(c, today < date ? c->now + (uint64_t)(date - today) * HG_SECOND : c->now);
 }
 
 static unsigned common_divisor(unsigned a, unsigned b) {
@@ -47,53 +48,53 @@ void hg_link_resume(hg_client *c) {
     while (common_divisor(link->stride, edges) != 1) {
         link->stride++;
     }
-    link->misses = (uint8_t)hg_min(link->misses, MISSES_TO_DIAL - 1);
-    link->silent_since = HG_NEVER;
+    link->misses = (uint8_t)hg_at_most(link->misses, MISSES_TO_DIAL - 1);
 }
 
 uint8_t hg_edge_after(const hg_client *c, uint8_t edge) {
     return (uint8_t)((unsigned)(edge + c->link.stride) % c->config.edge_count);
 }
 
-uint64_t hg_link_timeout(const hg_client *c) {
-    return c->link.trip + hg_max(c->link.trip / 2, LEAST_MARGIN_MS);
-}
-
-uint64_t hg_link_silence(const hg_client *c) {
-    return c->link.silent_since == HG_NEVER ? 0 : c->now - c->link.silent_since;
+uint32_t hg_link_timeout(const hg_client *c) {
+    return c->link.trip + hg_at_least(c->link.trip / 2, LEAST_MARGIN_MS);
 }
 
 /* A wait grows by half with each try. In a long outage it grows on to a minute, which spares the device's
  * SIM. */
-static uint64_t back_off(const hg_client *c, uint64_t first, unsigned tries) {
-    uint64_t wait = first;
-    for (unsigned i = 1; i < tries && wait < LONGEST_BACK_OFF_MS; i++) {
+static void back_off(hg_client *c, hg_errand *e, uint32_t first, uint32_t least) {
+    uint32_t wait = first;
+    for (unsigned i = 1; i < e->tries && wait < LONGEST_BACK_OFF_MS; i++) {
         wait += wait / 2;
     }
-    wait = hg_max(wait, hg_min(hg_link_silence(c) / 4, HG_MINUTE));
-    return wait + hg_random_below(c, wait / 8 + 1);
+    wait = hg_clamp(hg_since(c, e->began) / 4, hg_at_least(wait, least), HG_MINUTE);
+    e->due = hg_after(c, wait + hg_random_below(c, least > 0 ? wait / 2 : wait / 8));
+    hg_wake_at(c, e->due);
 }
 
 void hg_errand_start(hg_client *c, unsigned errand, bool too_large) {
     hg_errand *e = &c->link.errands[errand];
-    *e = (hg_errand){
-        .active = true, .too_large = too_large, .serial = (uint8_t)(e->serial + 1), .due = c->now};
-    c->link.silent_since = c->now;
+    *e = (hg_errand){.active = true, .too_large = too_large, .serial = (uint8_t)(e->serial + 1)};
     hg_wake_at(c, c->now);
 }
 
 void hg_errand_stop(hg_client *c, unsigned errand) {
     c->link.errands[errand].active = false;
-    c->link.silent_since = HG_NEVER;
 }
 
-void hg_errand_retry(hg_client *c, unsigned errand, uint64_t least_ms) {
+void hg_errand_retry(hg_client *c, unsigned errand, uint32_t least_ms) {
     hg_errand *e = &c->link.errands[errand];
-    least_ms = hg_min(least_ms, HG_HOUR);
     e->awaited = false;
     e->serial++;
-    e->due = c->now + hg_max(least_ms + hg_random_below(c, least_ms / 2 + 1), back_off(c, 20, e->tries));
-    hg_wake_at(c, e->due);
+    back_off(c, e, LEAST_RETRY_MS, hg_at_most(least_ms, HG_HOUR));
+}
+
+bool hg_link_is_busy(const hg_client *c) {
+    for (unsigned i = 0; i < HG_ERRANDS; i++) {
+        if (c->link.errands[i].active) {
+            return true;
+        }
+    }
+    return false;
 }
 
 static bool can_use_datagrams(const hg_client *c, const hg_errand *e) {
@@ -142,14 +143,14 @@ static void repeat_now(hg_client *c, hg_errand *e) {
     hg_wake_at(c, c->now);
 }
 
-static void count_trip(hg_link *link, uint64_t trip) {
-    link->trip = (uint16_t)((3U * link->trip + hg_min(hg_max(trip, 1), LONGEST_TRIP_MS) + 2) / 4);
+static void count_trip(hg_link *link, uint32_t trip) {
+    link->trip = (uint16_t)((3U * link->trip + hg_clamp(trip, 1, LONGEST_TRIP_MS) + 2) / 4);
 }
 
 void hg_link_stream_opened(hg_client *c) {
     hg_link *link = &c->link;
     if (!hg_has_ticket(c)) { /* connecting, the handshake and the greeting take three round trips */
-        link->trip = (uint16_t)hg_min((c->now - c->connection.dialled_at) / 3 + 1, LONGEST_TRIP_MS);
+        link->trip = (uint16_t)hg_clamp(hg_since(c, c->connection.dialled_at) / 3, 1, LONGEST_TRIP_MS);
     }
     link->edge = c->connection.edge;
     link->probes = 0;
@@ -164,7 +165,7 @@ void hg_link_stream_opened(hg_client *c) {
 void hg_link_stream_closed(hg_client *c) {
     hg_link *link = &c->link;
     link->misses =
-        (uint8_t)hg_min(link->misses, MISSES_TO_DIAL - 1); /* datagrams get one try before a dial */
+        (uint8_t)hg_at_most(link->misses, MISSES_TO_DIAL - 1); /* datagrams get one try before a dial */
     for (unsigned i = 0; i < HG_ERRANDS; i++) {
         if (link->errands[i].active && link->errands[i].awaited && link->errands[i].on_stream) {
             repeat_now(c, &link->errands[i]);
@@ -193,12 +194,13 @@ static void send_copy(hg_client *c, unsigned errand) {
     e->awaited = true;
     e->on_stream = on_stream;
     e->edge = on_stream ? c->connection.edge : c->link.edge;
-    e->tries = (uint8_t)hg_min(e->tries + 1U, UINT8_MAX);
-    c->link.silent_since = hg_min(c->link.silent_since, c->now);
+    e->began = e->tries == 0 ? c->now : e->began;
+    e->tries = (uint8_t)hg_at_most(e->tries + 1U, UINT8_MAX);
     unsigned copies = 1;
-    uint64_t wait = hg_link_timeout(c);
+    uint32_t wait = hg_link_timeout(c);
     if (on_stream) {
-        wait = hg_max(2 * wait, STREAM_REPEAT_MS) + hg_frame_size(&frame) / 4; /* for a link of 32 kbit/s */
+        wait = hg_at_least(2 * wait, STREAM_REPEAT_MS) +
+               (uint32_t)hg_frame_size(&frame) / 4; /* for a link of 32 kbit/s */
         hg_stream_send(c, &frame);
     } else {
         copies = hg_datagram_send(c, &frame, e->edge, errand);
@@ -209,9 +211,8 @@ static void send_copy(hg_client *c, unsigned errand) {
     }
     if (e->awaited) { /* and not due again already, since its connection has failed */
         e->sent_at = c->now;
-        e->due = c->now + back_off(c, wait, e->tries);
+        back_off(c, e, wait, 0);
     }
-    hg_wake_at(c, e->due);
 }
 
 void hg_link_leave_edge(hg_client *c, uint8_t edge) {
@@ -223,7 +224,7 @@ void hg_link_leave_edge(hg_client *c, uint8_t edge) {
 static void time_out(hg_client *c, hg_errand *e) {
     e->corrected = false;
     if (!e->on_stream) {
-        c->link.misses = (uint8_t)hg_min(c->link.misses + 1U, MISSES_TO_DIAL);
+        c->link.misses = (uint8_t)hg_at_most(c->link.misses + 1U, MISSES_TO_DIAL);
         hg_link_leave_edge(c, e->edge);
     } else if (c->stream.heard_at <= e->sent_at && ++c->stream.timeouts >= 2) {
         hg_connection_fail(c, HG_ERR_UNREACHABLE);
@@ -240,8 +241,8 @@ static void probe(hg_client *c) {
         hg_frame frame;
         hg_encode_ping(&frame, 0);
         hg_datagram_send(c, &frame, c->connection.edge, HG_PROBE);
-        link->probes = (uint8_t)hg_min(link->probes + 1U, 9);
-        link->probe_at = c->now + (HG_SECOND << link->probes);
+        link->probes = (uint8_t)hg_at_most(link->probes + 1U, 9);
+        link->probe_at = hg_after(c, HG_SECOND << link->probes);
         hg_wake_at(c, link->probe_at);
     }
 }
@@ -268,7 +269,7 @@ static void take_notice(hg_client *c, hg_errand *e, const hg_reply *reply) {
         if (c->datagrams.doubted &&
             !e->corrected) { /* a repeat would spoil the write's proof after a salvage */
             e->corrected = true;
-            e->due = c->now + HG_SECOND + 4 * hg_link_timeout(c);
+            e->due = hg_after(c, HG_SECOND + 4 * hg_link_timeout(c));
         }
     } else if (reply->kind == HG_REPLY_AGAIN) {
         if (!e->corrected) {
@@ -277,7 +278,7 @@ static void take_notice(hg_client *c, hg_errand *e, const hg_reply *reply) {
         }
     } else if (reply->type == HG_TYPE_HELD) {
         e->awaited = false;
-        e->due = c->now + back_off(c, hg_max(HELD_MS, 2 * hg_link_timeout(c)), e->tries);
+        back_off(c, e, hg_at_least(2 * hg_link_timeout(c), HELD_MS), 0);
     } else if (reply->type == HG_TYPE_CUT_OFF) {
         e->awaited = false;
         hg_link_leave_edge(c, e->edge);
@@ -289,12 +290,13 @@ static void take_notice(hg_client *c, hg_errand *e, const hg_reply *reply) {
 
 void hg_link_take_reply(hg_client *c, const hg_reply *reply) {
     const hg_sent *sent = reply->to;
-    hg_errand *e = sent->errand < HG_ERRANDS ? &c->link.errands[sent->errand] : NULL;
-    bool current = e != NULL && e->active && e->serial == sent->serial;
+    bool is_probe = sent->errand == HG_PROBE;
+    hg_errand *e = &c->link.errands[is_probe ? 0 : sent->errand];
+    bool current = !is_probe && e->active && e->serial == sent->serial;
     if (reply->first && reply->kind != HG_REPLY_HINT) {
-        count_trip(&c->link, c->now - sent->at);
+        count_trip(&c->link, (uint32_t)c->now - sent->at);
     }
-    if (reply->kind == HG_REPLY_FRAME || (reply->kind == HG_REPLY_AGAIN && e == NULL)) {
+    if (reply->kind == HG_REPLY_FRAME || (reply->kind == HG_REPLY_AGAIN && is_probe)) {
         c->link.misses = 0;
     }
     if (current && reply->first && reply->kind != HG_REPLY_FRAME && sent->errand == HG_ERRAND_WRITE) {

@@ -59,6 +59,7 @@ void hg_position_take(hg_client *c, const hg_positioned *answer) {
         take_open(c, answer);
     } else if (!opening && ok) {
         r->owed = false;
+        r->unsaved = true;
         r->withheld_after = r->withheld_through = 0;
     } else if (!opening && answer->result == HG_RESULT_NOT_FOUND) {
         hg_position_forget(c);

@@ -52,9 +52,9 @@ static bool has_post_at(const hg_client *c, uint8_t edge) {
     return false;
 }
 
-static void enter(hg_client *c, hg_post *post, hg_post_state state, uint64_t for_ms) {
+static void enter(hg_client *c, hg_post *post, hg_post_state state, uint32_t for_ms) {
     post->state = state;
-    post->due = c->now + for_ms;
+    post->due = hg_after(c, for_ms);
     hg_wake_at(c, post->due);
 }
 
@@ -70,7 +70,8 @@ void hg_posts_resume(hg_client *c) {
 void hg_posts_restart(hg_client *c) {
     for (unsigned i = 0; i < hg_posts_count(c); i++) {
         hg_post *post = &c->posts[i];
-        post->sent.live = post->spread = false;
+        post->sent.live = false;
+        post->spread = false;
         if (post->state != HG_POST_IDLE) {
             enter(c, post, HG_POST_IDLE, 0);
         }
@@ -97,22 +98,22 @@ void hg_post_fail(hg_client *c, hg_post *post) {
     post->repeats = 0;
     post->sent.live = false;
     post->state = HG_POST_IDLE;
-    uint64_t longest = any_is_standing(c) ? HG_HOUR : 5 * HG_MINUTE;
-    uint64_t pause = hg_min(hg_max((c->now - post->failing_since) / 4, LEAST_PAUSE_MS), longest);
-    enter(c, post, HG_POST_IDLE, pause / 2 + hg_random_below(c, pause / 2));
+    uint32_t longest = any_is_standing(c) ? HG_HOUR : 5 * HG_MINUTE;
+    enter(c, post, HG_POST_IDLE,
+          hg_up_to(c, hg_clamp(hg_since(c, post->failing_since) / 4, LEAST_PAUSE_MS, longest)));
 }
 
-static uint64_t patience(const hg_client *c) {
-    uint64_t wait = hg_max(HG_SECOND, 2 * hg_link_timeout(c));
+static uint32_t patience(const hg_client *c) {
+    uint32_t wait = hg_at_least(2 * hg_link_timeout(c), HG_SECOND);
     return by_tcp(c) ? 5 * wait : wait; /* TCP needs time to connect, and to repeat what is lost */
 }
 
 /* Checks are spread over the interval, so that one of them soon notices a link that has died without a word.
  */
 static void rest(hg_client *c, hg_post *post) {
-    uint64_t every = check_seconds(c) * HG_SECOND;
+    uint32_t every = check_seconds(c) * HG_SECOND;
     if (!post->spread) {
-        every = every * (uint64_t)(post - c->posts + 1) / hg_posts_count(c);
+        every = every * (uint32_t)(post - c->posts + 1) / hg_posts_count(c);
     }
     post->spread = true;
     enter(c, post, HG_POST_REGISTERED, every);
@@ -145,7 +146,7 @@ static void send_listen(hg_client *c, hg_post *post) {
 }
 
 static void time_out(hg_client *c, hg_post *post) {
-    if (post->state == HG_POST_REGISTERED && by_tcp(c) && c->now - post->told_at < LONGEST_UNSEALED_MS) {
+    if (post->state == HG_POST_REGISTERED && by_tcp(c) && hg_since(c, post->told_at) < LONGEST_UNSEALED_MS) {
         enter(c, post, HG_POST_CHECKING, patience(c));
         if (hg_line_send(c, post, NULL) <= 0) {
             hg_post_fail(c, post);
@@ -171,8 +172,8 @@ static void take_news(hg_client *c, hg_post *post, const hg_news *news) {
         post->repeats = 0;
         rest(c, post);
     } else if (post->state == HG_POST_ASKING) { /* pause if that keeps happening */
-        enter(c, post, HG_POST_IDLE, (UINT64_C(50) << post->repeats) - 50);
-        post->repeats = (uint8_t)hg_min(post->repeats + 1U, 12);
+        enter(c, post, HG_POST_IDLE, (UINT32_C(50) << post->repeats) - 50);
+        post->repeats = (uint8_t)hg_at_most(post->repeats + 1U, 12);
     } else if (post->state != HG_POST_IDLE && !news->registered) {
         post->spread = false;
         enter(c, post, HG_POST_IDLE, 0);
@@ -208,8 +209,8 @@ static void read_unwoken(hg_client *c) {
     } else {
         return;
     }
-    uint64_t pause = hg_max((c->now - c->unwoken.since) / 4, 5 * HG_SECOND);
-    c->unwoken.read_at = c->now + hg_min(pause, check_seconds(c) * HG_SECOND);
+    uint32_t pause = hg_at_least(hg_since(c, c->unwoken.since) / 4, 5 * HG_SECOND);
+    c->unwoken.read_at = hg_after(c, hg_at_most(pause, check_seconds(c) * HG_SECOND));
     hg_wake_at(c, c->unwoken.read_at);
 }
 

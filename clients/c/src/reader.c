@@ -52,7 +52,7 @@ void hg_reader_refused(hg_client *c, hg_status cause) {
     hg_errand_stop(c, HG_ERRAND_FETCH);
     hg_errand_stop(c, HG_ERRAND_POSITION);
     hg_reader_hear(c, HG_NEWEST_UNKNOWN);
-    c->reader.resume_at = c->now + HG_HOUR;
+    c->reader.resume_at = hg_after(c, HG_HOUR);
     hg_report(c, cause);
 }
 
@@ -66,6 +66,9 @@ void hg_reader_tend(hg_client *c) {
         r->newest = 0;
         r->first_id = hg_reader_next_id(c);
         hg_errand_start(c, HG_ERRAND_FETCH, false);
+    }
+    if (r->unsaved && is_at_rest(c) && !hg_link_is_busy(c)) {
+        hg_save(c);
     }
 }
 
@@ -124,6 +127,7 @@ static bool take_records(hg_client *c, const hg_delivery *d, bool cut, uint64_t 
     if (!d->has_record) {
         if (d->place.commit >= r->place.commit) {
             r->place = d->place;
+            r->unsaved = true;
         }
         return true;
     }

@@ -44,15 +44,14 @@ static bool is_renewal_due(hg_client *c) {
     return hg_is_date_due(c, c->pass.rotate_at != 0 ? (uint32_t)hg_min(due, c->pass.rotate_at) : due);
 }
 
-static uint64_t longest_pause(const hg_client *c) {
-    return hg_max(hg_min(c->renewal.life * (HG_SECOND / 60), HG_HOUR), HG_SECOND);
+static uint32_t longest_pause(const hg_client *c) {
+    return hg_clamp(c->renewal.life / 60, 1, HG_HOUR / HG_SECOND) * HG_SECOND;
 }
 
 void hg_renewal_failed(hg_client *c) {
     hg_renewal *r = &c->renewal;
-    r->failures = (uint8_t)hg_min(r->failures + 1U, 12);
-    uint64_t pause = hg_min(HG_SECOND << r->failures, longest_pause(c));
-    r->retry_at = c->now + pause / 2 + hg_random_below(c, pause / 2);
+    r->failures = (uint8_t)hg_at_most(r->failures + 1U, 12);
+    r->retry_at = hg_after(c, hg_up_to(c, hg_at_most(HG_SECOND << r->failures, longest_pause(c))));
     if (!r->confirming) {
         hg_report(c, HG_ERR_RENEWAL);
     }
@@ -97,7 +96,7 @@ static void take_answer(hg_client *c, hg_bytes answer) {
     c->connection.failures = 0;
     if (good && r->confirming) {
         c->pass.unconfirmed = false;
-        r->retry_at = c->now + longest_pause(c); /* in case an edge keeps asking for another renewal */
+        r->retry_at = hg_after(c, longest_pause(c)); /* in case an edge keeps asking for another renewal */
     } else if (good && platform->certificates_replace(platform->context, &chain) &&
                hg_renewal_note_certificate(c) == HG_OK) {
         r->unreported = true;
@@ -121,7 +120,7 @@ static void exchange(hg_client *c) {
         if (!r->asked) {
             r->asked = true;
             r->got = 0;
-            c->connection.deadline = c->now + ANSWER_MS + 2 * hg_link_timeout(c);
+            c->connection.deadline = hg_after(c, ANSWER_MS + 2 * hg_link_timeout(c));
             if (!put_request(c, &out)) {
                 hg_connection_fail(c, HG_ERR_RENEWAL);
             } else {

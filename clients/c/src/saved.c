@@ -142,6 +142,7 @@ void hg_save(hg_client *c) {
     if (!c->stopped && !(append(c, HG_RECORD_STATE) && append_misplaced_pass(c)) && !move_on(c)) {
         c->stopped = true;
     }
+    c->reader.unsaved = false;
     hg_read_timer(c);
 }
 

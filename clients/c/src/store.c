@@ -156,11 +156,11 @@ bool hg_store_append(hg_store *store, const hg_platform *platform, hg_record_kin
     }
     uint8_t header[HEADER], trailer[CRC];
     hg_output out = hg_output_to(header, sizeof header);
-    hg_put_number(&out, MAGIC, 2);
-    hg_put_number(&out, VERSION, 1);
-    hg_put_number(&out, kind, 1);
-    hg_put_number(&out, ++store->sequence, 4);
-    hg_put_number(&out, size, 4);
+    hg_put_u16(&out, MAGIC);
+    hg_put_u8(&out, VERSION);
+    hg_put_u8(&out, kind);
+    hg_put_u32(&out, ++store->sequence);
+    hg_put_u32(&out, size);
     uint32_t crc = hg_crc32(0, hg_written(&out));
     hg_put_number(&out, crc, CRC);
     hg_set_number(trailer, hg_crc32(hg_crc32(crc, head), tail), CRC);

@@ -52,9 +52,9 @@ static bool take_ticket(hg_client *c, hg_bytes body) {
     pass->ticket_size = (uint16_t)t.ticket.size;
     pass->end = t.end;
     uint32_t life = t.end - t.date;
-    pass->renew = t.date + life / 2 + (uint32_t)hg_random_below(c, life / 3 + 1);
+    pass->renew = t.date + life / 2 + hg_random_below(c, life / 3 + 1);
     c->datagrams.marks[c->connection.edge] = t.mark;
-    c->datagrams.young_to = c->now + YOUNG_MS;
+    c->datagrams.young_to = hg_after(c, YOUNG_MS);
     c->stream.keep_until = 0;
     hg_save_pass(c);
     return true;
@@ -168,9 +168,9 @@ static void ask_for_ticket(hg_client *c) {
     hg_stream *s = &c->stream;
     hg_frame frame;
     s->asked = true;
-    s->asks = (uint8_t)hg_min(s->asks + 1U, 12);
-    s->ask_at = c->now + (HG_SECOND << s->asks);
-    c->connection.deadline = c->now + TICKET_WAIT_MS + 2 * hg_link_timeout(c);
+    s->asks = (uint8_t)hg_at_most(s->asks + 1U, 12);
+    s->ask_at = hg_after(c, (HG_SECOND << s->asks));
+    c->connection.deadline = hg_after(c, TICKET_WAIT_MS + 2 * hg_link_timeout(c));
     hg_encode_empty(&frame, HG_TYPE_ASK_TICKET);
     hg_stream_send(c, &frame);
 }
@@ -181,7 +181,7 @@ static void tend_open(hg_client *c) {
         ask_for_ticket(c);
     }
     if (hg_link_needs_stream(c)) {
-        s->keep_until = c->now + KEEP_MS;
+        s->keep_until = hg_after(c, KEEP_MS);
     }
     if (s->asked) {
         if (hg_is_due(c, c->connection.deadline) && hg_stream_is_open(c)) {

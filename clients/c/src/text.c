@@ -17,7 +17,7 @@ hg_bytes hg_take_until(hg_input *in, const char *mark) {
         at++;
     }
     hg_bytes before = hg_take(in, at + size <= in->rest.size ? at : in->rest.size);
-    hg_take(in, size);
+    hg_skip(in, size);
     return before;
 }
 
@@ -45,8 +45,8 @@ uint64_t hg_hex_prefix(hg_bytes text) {
 
 void hg_put_hex(hg_output *out, hg_bytes bytes) {
     for (size_t i = 0; i < bytes.size; i++) {
-        hg_put_number(out, (uint8_t)hex_digits[bytes.data[i] >> 4], 1);
-        hg_put_number(out, (uint8_t)hex_digits[bytes.data[i] & 15], 1);
+        hg_put_u8(out, (uint8_t)hex_digits[bytes.data[i] >> 4]);
+        hg_put_u8(out, (uint8_t)hex_digits[bytes.data[i] & 15]);
     }
 }
 
@@ -58,7 +58,7 @@ void hg_put_base64(hg_output *out, hg_bytes bytes) {
             group = group << 8 | (i < size ? bytes.data[at + i] : 0);
         }
         for (size_t i = 0; i < 4; i++) {
-            hg_put_number(out, (uint8_t)(i <= size ? base64_digits[group >> (18 - 6 * i) & 63] : '='), 1);
+            hg_put_u8(out, (uint8_t)(i <= size ? base64_digits[group >> (18 - 6 * i) & 63] : '='));
         }
     }
 }
@@ -76,7 +76,7 @@ void hg_put_from_base64(hg_output *out, hg_bytes text) {
         }
         if (count >= 8) {
             count -= 8;
-            hg_put_number(out, bits >> count, 1);
+            hg_put_u8(out, bits >> count);
         }
     }
 }

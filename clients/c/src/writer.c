@@ -38,7 +38,7 @@ static void begin_registration(hg_client *c, uint64_t since) {
     hg_output out = hg_output_to(w->nonce, HG_ID_SIZE);
     hg_put(&out, hg_bytes_of(w->id, sizeof w->id));
     hg_put(&out, hg_text("vch"));
-    hg_put_number(&out, VOUCHER_DAYS, 1);
+    hg_put_u8(&out, VOUCHER_DAYS);
     platform->random(platform->context, w->nonce + out.size, HG_ID_SIZE - out.size);
     w->since = since;
     w->began = c->now;
@@ -192,7 +192,7 @@ static void end_session(hg_client *c, const hg_answer *answer) {
     hg_writer *w = &c->writer;
     memcpy(w->finished, w->nonce, HG_ID_SIZE);
     w->next_since = hg_max(w->since, hg_max(answer->commit, answer->session));
-    w->voucher_until = w->began + answer->voucher_seconds * (HG_SECOND / 2);
+    w->voucher_until = w->began + (uint64_t)answer->voucher_seconds * (HG_SECOND / 2);
     w->sure_until = answer->result == HG_RESULT_REGISTERED ? w->began + TAKEOVER_SAFE_MS : 0;
 }
 

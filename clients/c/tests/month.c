@@ -1,10 +1,10 @@
-/* Plays a meter's month against a real cluster, and prints what it has cost: a reading of 190 bytes every 15 minutes,
- * and a command every day. It needs Linux, for its count of TCP's segments.
+/* Plays a meter's month against a real cluster, and prints what it has cost: a reading of 190 bytes every 15
+ * minutes, and a command every day. It needs Linux, for its count of TCP's segments.
  *
  *     month FOLDER EDGES writes|udp|tcp     FOLDER has meter.pem and control.pem
  *
- * Whenever the meter is idle, its timer jumps to the next thing that is due. The cluster's date cannot jump, so the
- * meter's dates are moved back by as much. Bytes are counted with IPv6, UDP and TCP headers. */
+ * Whenever the meter is idle, its timer jumps to the next thing that is due. The cluster's date cannot jump,
+ * so the meter's dates are moved back by as much. Bytes are counted with IPv6, UDP and TCP headers. */
 #include "../port/posix/port.h"
 
 #include <linux/tcp.h>
@@ -88,7 +88,8 @@ static hg_config open_port(device *d, const char *folder, const char *name, cons
     char credential[4096], state[4096], error[400];
     (void)snprintf(credential, sizeof credential, "%s/%s.pem", folder, name);
     (void)snprintf(state, sizeof state, "%s/%s.state", folder, name);
-    d->posix = hg_posix_open(&(hg_posix_options){strdup(credential), edges, state, SECTOR}, error, sizeof error);
+    d->posix =
+        hg_posix_open(&(hg_posix_options){strdup(credential), edges, state, SECTOR}, error, sizeof error);
     require(d->posix != NULL, error);
     d->posix->platform.flash_sync = NULL; /* no power is cut here */
     return (hg_config){.platform = hg_posix_platform(d->posix),
@@ -99,7 +100,8 @@ static hg_config open_port(device *d, const char *folder, const char *name, cons
                        .command_buffer_size = sizeof d->command_buffer};
 }
 
-/* Runs a device until it is idle and has heard so many commands, and returns when it next has something to do. */
+/* Runs a device until it is idle and has heard so many commands, and returns when it next has something to
+ * do. */
 static uint64_t settle(device *d, uint64_t commands_wanted) {
     for (hg_event event;;) {
         require(hg_poll(&d->client, &event) == HG_OK, "the flash has failed");
@@ -117,7 +119,8 @@ static uint64_t settle(device *d, uint64_t commands_wanted) {
 
 static void sleep_until(uint64_t time) {
     while (now_ms(meter.posix) < time) {
-        uint64_t wake_at = settle(&meter, 0), until = wake_at < time ? wake_at : time, now = now_ms(meter.posix);
+        uint64_t wake_at = settle(&meter, 0), until = wake_at < time ? wake_at : time,
+                 now = now_ms(meter.posix);
         uint64_t seconds = until > now ? (until - now + 999) / 1000 : 0;
         jumped_ms += seconds * 1000;
         meter.client.link.date_offset -= seconds * 1000;
@@ -149,10 +152,13 @@ int main(int argc, char **argv) {
     static const uint8_t reading[190], command[64];
     uint64_t start = now_ms(meter.posix), sent = 0, readings = (uint64_t)DAYS * READINGS_A_DAY;
     for (uint64_t n = 0; n < readings; n++) {
-        require(hg_publish(&meter.client, n, "meters/meter-1234567/kwh", reading, sizeof reading) == HG_OK, "publishing");
+        require(hg_publish(&meter.client, n, "meters/meter-1234567/kwh", reading, sizeof reading) == HG_OK,
+                "publishing");
         settle(&meter, 0);
         if (n % READINGS_A_DAY == READINGS_A_DAY / 2) {
-            require(hg_publish(&control.client, n, "commands/meter-1234567/tariff", command, sizeof command) == HG_OK, "commanding");
+            require(hg_publish(&control.client, n, "commands/meter-1234567/tariff", command,
+                               sizeof command) == HG_OK,
+                    "commanding");
             settle(&control, 0);
             sent++;
             settle(&meter, config.wake == HG_WAKE_BY_WRITES ? 0 : sent);
@@ -160,8 +166,9 @@ int main(int argc, char **argv) {
         sleep_until(start + (n + 1) * READING_EVERY_MS);
     }
     hg_close(&meter.client);
-    printf("{\"readings\":%llu,\"commands\":%llu,\"bytes\":%llu,\"datagrams\":%llu,\"handshakes\":%llu,\"erases\":%llu}\n",
-           (unsigned long long)readings, (unsigned long long)commands, (unsigned long long)bytes, (unsigned long long)datagrams,
-           (unsigned long long)handshakes, (unsigned long long)erases);
+    printf(
+        "{\"readings\":%llu,\"commands\":%llu,\"bytes\":%llu,\"datagrams\":%llu,\"handshakes\":%llu,\"erases\":%llu}\n",
+        (unsigned long long)readings, (unsigned long long)commands, (unsigned long long)bytes,
+        (unsigned long long)datagrams, (unsigned long long)handshakes, (unsigned long long)erases);
     return 0;
 }

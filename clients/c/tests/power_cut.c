@@ -1,5 +1,5 @@
-/* Preloaded into a program, this cuts its power in one of POWER_CUT_ONE_IN calls of pwrite: it writes a part of the
- * bytes, the last of them wrong, and kills the program. */
+/* Preloaded into a program, this cuts its power in one of POWER_CUT_ONE_IN calls of pwrite: it writes a part
+ * of the bytes, the last of them wrong, and kills the program. */
 #include <signal.h>
 #include <stdint.h>
 #include <stdio.h>

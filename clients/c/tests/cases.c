@@ -1,0 +1,255 @@
+/* What the README says of round trips, flash, outages and renewal, each in a world without other faults. */
+#include "../src/text.h"
+#include "world.h"
+
+#include <string.h>
+
+static void begin(const char *name, hg_wake wake, bool listens, bool clock_kept) {
+    checking = name;
+    reset_world(1);
+    reset_device(wake, listens, clock_kept);
+    device_boot();
+}
+
+static void sleep_for(uint64_t ms) {
+    for (uint64_t until = w.now + ms; w.now < until;) {
+        wait_until(until);
+    }
+}
+
+/* Publishes a reading, and returns how many datagrams that has taken. */
+static unsigned write_reading(hg_outcome wanted) {
+    unsigned before = w.requests;
+    device_publish(190);
+    device_run_for(20 * HG_SECOND);
+    CHECK(d.outcomes[d.taken] == wanted);
+    return w.requests - before;
+}
+
+static void a_reading_after_a_pause_takes_one_datagram_and_two_saves(void) {
+    begin(__func__, HG_WAKE_BY_WRITES, true, true);
+    write_reading(HG_STORED);
+    for (int pause = 0; pause < 4; pause++) {
+        sleep_for(6 * HG_HOUR);
+        cluster_evict();
+        device_boot();
+        unsigned saves = w.saves;
+        CHECK(write_reading(HG_STORED) == 1 && w.dials == 1 && w.saves == saves + 2 &&
+              !hg_is_busy(&d.client));
+    }
+}
+
+static void a_device_that_has_lost_its_clock_asks_first(void) {
+    begin(__func__, HG_WAKE_BY_WRITES, false, false);
+    write_reading(HG_STORED);
+    sleep_for(HG_HOUR);
+    device_boot();
+    CHECK(write_reading(HG_STORED) == 3 && w.dials == 1); /* for the date, a since, and the write */
+
+    sleep_for(40 * DAY); /* the voucher has ended, and rivals use up the receipts */
+    for (int i = 0; i < 4; i++) {
+        cluster_meet_rival();
+    }
+    device_boot();
+    write_reading(HG_STORED);
+}
+
+static void a_write_that_was_never_sent_is_not_unknown(void) {
+    begin(__func__, HG_WAKE_BY_WRITES, false, true);
+    write_reading(HG_STORED);
+    sleep_for(6 * DAY); /* the ticket has ended, but not the voucher */
+    memset(w.faults.down, true, sizeof w.faults.down);
+    write_reading(HG_NO_WRITE);
+    device_give_up();
+    device_run_for(1);
+    CHECK(d.outcomes[d.taken] == HG_WITHDRAWN);
+}
+
+static void a_write_after_a_salvage_is_stored_unless_it_was_repeated_in_a_silence(void) {
+    for (int variant = 0; variant < 4; variant++) {
+        bool silence = variant >= 2;
+        begin(__func__, HG_WAKE_BY_WRITES, false, true);
+        write_reading(HG_STORED);
+        cluster_go_back(variant % 2);
+        sleep_for(HG_MINUTE);
+        w.faults.udp_blocked = silence;
+        device_publish(190);
+        device_run_for(20);
+        w.faults.udp_blocked = false;
+        device_run_for(20 * HG_SECOND);
+        CHECK(d.outcomes[d.taken] == (silence ? HG_UNKNOWN : HG_STORED));
+        write_reading(HG_STORED);
+    }
+}
+
+static void two_dead_edges_do_not_delay_a_command(void) {
+    for (unsigned variant = 0; variant < 2 * HG_LINES; variant++) {
+        begin(__func__, variant % 2 ? HG_WAKE_BY_UDP : HG_WAKE_BY_TCP, true, true);
+        device_run_for(3 * HG_HOUR);
+        for (unsigned i = 0; i < HG_LINES; i++) {
+            w.faults.down[d.client.posts[i].edge] = i != variant / 2;
+        }
+        cluster_add_command(8, 0);
+        device_run_for(HG_SECOND + 500);
+        CHECK(w.commands[0].run);
+    }
+}
+
+static void a_listener_without_udp_still_reads_now_and_then(void) {
+    begin(__func__, HG_WAKE_BY_UDP, true, true);
+    w.faults.udp_blocked = true;
+    device_run_for(DAY);
+    cluster_add_command(8, 0);
+    device_run_for(31 * HG_MINUTE);
+    CHECK(w.commands[0].run);
+}
+
+static void a_day_without_edges_costs_under_a_megabyte_and_a_half(void) {
+    begin(__func__, HG_WAKE_BY_WRITES, true, true);
+    write_reading(HG_STORED);
+    memset(w.faults.down, true, sizeof w.faults.down);
+    device_publish(190);
+    device_run_for(DAY);
+    CHECK(w.requests * 500 + w.dials * 5000 < 1500000);
+    memset(w.faults.down, false, sizeof w.faults.down);
+    device_run_for(70 * HG_SECOND);
+    CHECK(d.outcomes[d.taken] == HG_STORED);
+}
+
+static void a_certificate_is_renewed_in_the_fifth_sixth_of_its_life(void) {
+    begin(__func__, HG_WAKE_BY_WRITES, false, true);
+    write_reading(HG_STORED);
+    device_run_for(CERTIFICATE_DAYS * DAY * 4 / 6 - HG_MINUTE);
+    CHECK(w.renewals == 0);
+    device_run_for(CERTIFICATE_DAYS * DAY / 6 + HG_MINUTE);
+    CHECK(w.renewals == 1 && !d.client.pass.unconfirmed);
+    write_reading(HG_STORED);
+}
+
+static void a_renewal_may_change_nothing_but_its_dates(void) {
+#define GRANT "harrowgate://c1/v1/gateway?issued=1800000000000000000"
+#define LATER "&renewed=1800000001000000000"
+    static const struct {
+        const char *name, *uri, *authority;
+        bool vouched, accepted;
+    } cases[] = {{"meter", GRANT LATER "&topic=t", "authority", false, true},
+                 {"meter", GRANT LATER "&topic=t", "another", true, true},
+                 {"meter", GRANT LATER "&topic=t", "another", false, false},
+                 {"meter", GRANT LATER "&topic=t&trust=00", "authority", false, false},
+                 {"meter", GRANT "&topic=t", "authority", false, false},
+                 {"other", GRANT LATER "&topic=t", "authority", false, false},
+                 {"meter", GRANT LATER "&topic=u", "authority", false, false},
+                 {"meter", GRANT LATER "&topic=t&topic=u", "authority", false, false},
+                 {"meter", GRANT LATER, "authority", false, false},
+                 {"meter", GRANT "1" LATER "&topic=t", "authority", false, false}};
+    begin(__func__, HG_WAKE_BY_WRITES, false, true);
+    for (size_t i = 0; i < sizeof cases / sizeof cases[0]; i++) {
+        uint8_t der[512], edge[512], hash[HG_SHA256_SIZE], uri[128] = {0};
+        hg_chain chain = {
+            {make_certificate(der, cases[i].name, cases[i].uri, 1), hg_text(cases[i].authority)}, 2};
+        hg_output out = hg_output_to(uri, sizeof uri);
+        toy_sha256(NULL, chain.certificates[1], hash);
+        hg_put(&out, hg_text("harrowgate://c1/v1/edge?issued=5&trust="));
+        hg_put_hex(&out, hg_bytes_of(hash, cases[i].vouched ? 16 : 1));
+        CHECK(hg_trust_renewal(&d.client, &chain, make_certificate(edge, "edge-1", (char *)uri, 0)) ==
+              cases[i].accepted);
+    }
+}
+
+static void a_certificate_s_end_is_read_in_any_month(void) {
+    static const uint32_t ends[] = {1805184000, 1807862400, 1810454400, 1813132800, 1815724800,
+                                    1818403200, 1821081600, 1823673600, 1826352000, 1828944000,
+                                    1831622400, 1834300800, 1836806400};
+    checking = __func__;
+    for (unsigned month = 0; month < sizeof ends / sizeof ends[0]; month++) {
+        uint8_t der[512];
+        hg_certificate certificate;
+        CHECK(hg_parse_certificate(make_certificate(der, "m", "harrowgate://c/v1/gateway?issued=1", month),
+                                   &certificate));
+        CHECK(certificate.ends == ends[month]);
+    }
+}
+
+static void a_topic_is_utf8_without_controls(void) {
+    static const char *const good[] = {
+        "a", " ", "\xc2\x80", "\xc3\xa9", "\xe0\xa0\x80", "\xed\x9f\xbf", "\xf4\x8f\xbf\xbf"};
+    static const char *const bad[] = {"",
+                                      "\n",
+                                      "\x7f",
+                                      "\x80",
+                                      "\xc1\xbf",
+                                      "\xc3",
+                                      "\xc3(",
+                                      "\xe0\x9f\xbf",
+                                      "\xed\xa0\x80",
+                                      "\xf0\x8f\xbf\xbf",
+                                      "\xf4\x90\x80\x80",
+                                      "\xf8\x88\x80\x80"};
+    checking = __func__;
+    for (size_t i = 0; i < sizeof good / sizeof good[0]; i++) {
+        CHECK(hg_is_topic(hg_text(good[i])));
+    }
+    for (size_t i = 0; i < sizeof bad / sizeof bad[0]; i++) {
+        CHECK(!hg_is_topic(hg_text(bad[i])));
+    }
+}
+
+static void the_least_sector_holds_the_largest_write_and_ticket(void) {
+    static uint8_t buffer[SECTOR - HG_LEAST_SECTOR(0)], payload[sizeof buffer];
+    begin(__func__, HG_WAKE_BY_WRITES, false, true);
+    hg_config config = d.client.config;
+    config.write_buffer = buffer;
+    config.write_buffer_size = sizeof buffer + 1;
+    CHECK(hg_open(&d.client, &config) == HG_ERR_CONFIG);
+    config.write_buffer_size--;
+    CHECK(hg_open(&d.client, &config) == HG_OK);
+    d.client.pass.ticket_size = HG_MAX_TICKET;
+    CHECK(hg_publish(&d.client, 1, "t", payload, sizeof buffer - HG_WRITE_BUFFER(0)) == HG_ERR_TOO_LARGE);
+    CHECK(hg_publish(&d.client, 1, "t", payload, sizeof buffer - HG_WRITE_BUFFER(1)) == HG_OK);
+    config.write_buffer_size--;
+    CHECK(hg_open(&d.client, &config) == HG_ERR_TOO_LARGE);
+}
+
+static void a_decayed_record_hides_no_later_one(void) {
+    begin(__func__, HG_WAKE_BY_WRITES, false, true);
+    for (int i = 0; i < 3; i++) {
+        write_reading(HG_STORED);
+    }
+    for (size_t at = 0; at < d.client.store.used - 256; at++) {
+        flash[at] ^= 4;
+        device_boot();
+        CHECK(hg_last_write(&d.client).label == 3 && hg_last_write(&d.client).outcome == HG_STORED);
+        flash[at] ^= 4;
+    }
+}
+
+/* Devices in the field have this layout, so no change may alter it without a new version. */
+static void the_layout_of_flash_stays(void) {
+    begin(__func__, HG_WAKE_BY_WRITES, true, true);
+    hg_client *c = &d.client;
+    c->seen = 1;
+    c->link = (hg_link){.date_offset = 2, .trip = 3, .edge = 4, .misses = 5};
+    c->writer = (hg_writer){{6, HG_STORED, 7, 8, 9, 10}, {11}, {12}, {13}, 14, true, 15, 16, .size = 0};
+    c->reader = (hg_reader){17, {18, 19, 20}, 21, 22, true, 23, 24, .newest = 0};
+    c->pass = (hg_pass){{25}, 26, {27}, 28, 29, 1, {30}, {31}, {{32, 33}}, 34, true};
+    hg_save_pass(c);
+    CHECK(c->store.used == 496 && hg_crc32(0, hg_bytes_of(flash, c->store.used)) == 0x10aa195f);
+}
+
+int main(void) {
+    a_reading_after_a_pause_takes_one_datagram_and_two_saves();
+    a_device_that_has_lost_its_clock_asks_first();
+    a_write_that_was_never_sent_is_not_unknown();
+    a_write_after_a_salvage_is_stored_unless_it_was_repeated_in_a_silence();
+    two_dead_edges_do_not_delay_a_command();
+    a_listener_without_udp_still_reads_now_and_then();
+    a_day_without_edges_costs_under_a_megabyte_and_a_half();
+    a_certificate_is_renewed_in_the_fifth_sixth_of_its_life();
+    a_renewal_may_change_nothing_but_its_dates();
+    a_certificate_s_end_is_read_in_any_month();
+    a_topic_is_utf8_without_controls();
+    the_least_sector_holds_the_largest_write_and_ticket();
+    a_decayed_record_hides_no_later_one();
+    the_layout_of_flash_stays();
+    return 0;
+}
