@@ -40,7 +40,7 @@ func (c *cluster) cDevice(program, name string, flags ...string) *cDevice {
 	d := &cDevice{cluster: c, program: program, name: name, dir: c.t.TempDir()}
 	c.command(append(listOf("credential", "issue", name, "--role", "gateway", "--topics", "meters/{name}/", "--follow", "commands/{name}/", "--out", d.file("pem")), flags...))
 	for _, edge := range c.Gateways() {
-		d.relays = append(d.relays, cmeter.NewRelay(c.t, edge))
+		d.relays = append(d.relays, cmeter.NewRelay(c.t, edge, time.Hour))
 	}
 	return d
 }

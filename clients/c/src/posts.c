@@ -113,7 +113,7 @@ static uint32_t patience(const hg_client *c) {
 static void rest(hg_client *c, hg_post *post) {
     uint32_t every = check_seconds(c) * HG_SECOND;
     if (!post->spread) {
-        every = every * (uint32_t)(post - c->posts + 1) / hg_posts_count(c);
+        every = every * (uint32_t)(post - c->posts + 1) / HG_LINES;
     }
     post->spread = true;
     enter(c, post, HG_POST_REGISTERED, every);

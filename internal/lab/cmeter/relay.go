@@ -13,9 +13,6 @@ import (
 	"time"
 )
 
-// forgetAfter is how long a relay remembers a silent sender of datagrams.
-const forgetAfter = time.Minute
-
 // A Fate returns after what delays a datagram arrives: none if it is lost, and several if it is doubled.
 type Fate func(toEdge bool) []time.Duration
 
@@ -28,16 +25,18 @@ type Relay struct {
 	// BlockTCP has it close new connections at once.
 	BlockTCP atomic.Bool
 
-	edge  string
-	fate  atomic.Pointer[Fate]
-	front *net.UDPConn
-	flows sync.Map // of net.Conn, by the sender's address
+	edge        string
+	forgetAfter time.Duration
+	fate        atomic.Pointer[Fate]
+	front       *net.UDPConn
+	flows       sync.Map // of net.Conn, by the sender's address
 }
 
 // NewRelay returns a relay that lasts until the test ends, and that at first passes everything at once.
-func NewRelay(t testing.TB, edge string) *Relay {
+// Like a NAT, it forgets a sender of datagrams that has had no reply for a time.
+func NewRelay(t testing.TB, edge string, forgetAfter time.Duration) *Relay {
 	t.Helper()
-	r := &Relay{edge: edge}
+	r := &Relay{edge: edge, forgetAfter: forgetAfter}
 	r.SetFate(nil)
 	for r.front == nil {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -94,7 +93,7 @@ func (r *Relay) relayRequests() {
 
 func (r *Relay) relayReplies(flow net.Conn, to netip.AddrPort) {
 	defer func() { r.flows.Delete(to); _ = flow.Close() }()
-	for buffer := make([]byte, 2048); flow.SetReadDeadline(time.Now().Add(forgetAfter)) == nil; {
+	for buffer := make([]byte, 2048); flow.SetReadDeadline(time.Now().Add(r.forgetAfter)) == nil; {
 		n, err := flow.Read(buffer)
 		if errors.Is(err, os.ErrDeadlineExceeded) {
 			return

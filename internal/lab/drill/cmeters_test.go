@@ -154,7 +154,7 @@ func (m *cMeter) boot(ctx context.Context) error {
 	ctx, powerOff := context.WithTimeout(ctx, time.Duration(rand.ExpFloat64()*float64(cMeterLife)))
 	defer powerOff()
 	cmd := exec.Command(filepath.Join(m.programs, "meter"), "--credential", m.file(".pem"), "--state", m.file(".state"), "--edges", m.edges,
-		"--resume", "--hex", "--max-line", "20000", "--follow", m.prefix(), "--wake", wake, m.topic())
+		"--resume", "--hex", "--max-line", "20000", "--follow", m.prefix(), "--wake", wake, "--check", "10", m.topic())
 	cmd.Env = append(os.Environ(), "LD_PRELOAD="+filepath.Join(m.programs, "power_cut.so"), fmt.Sprint("POWER_CUT_ONE_IN=", cMeterCutOneIn))
 	p, err := cmeter.Start(cmd)
 	if err != nil {
@@ -256,7 +256,7 @@ func TestCMetersThatLosePowerPassTheAuditThroughEveryFault(t *testing.T) {
 	t.Parallel()
 	cluster := localtest.Start(t, local.Options{Sessions: f.TableCap, Faults: true, Seed: f.Seed})
 	for _, edge := range cluster.Gateways() {
-		relay := cmeter.NewRelay(t, edge)
+		relay := cmeter.NewRelay(t, edge, 12*time.Second)
 		relay.SetFate(troubledLink)
 		f.edges = strings.TrimPrefix(f.edges+","+relay.Address, ",")
 	}
