@@ -203,18 +203,19 @@ func TestTheCMeterWritesByDatagramAfterARebootAndByTLSWhereUDPIsBlocked(t *testi
 	onEachTLSLibrary(t, func(t *testing.T, program string) {
 		c := startCalm(t, local.Options{Replicas: 3})
 		d := c.cDevice(program, "m")
-		d.stores("first\n")
-
-		// After a reboot the first datagram has the write. Its answers are lost, and then so is the power.
 		var sent atomic.Bool
 		d.setFate(func(toEdge bool) []time.Duration {
-			if toEdge && !sent.Swap(true) {
-				return []time.Duration{0}
-			}
-			return nil
+			sent.Store(true)
+			return map[bool][]time.Duration{true: {0}}[toEdge]
 		})
+		p := d.listen("udp")
+		d.store(p, "first")
+		c.eventually("it has a ticket", func() error { return mentions(fmt.Sprint(sent.Load()), listOf("true")) })
+		d.cutPower(p)
+
+		// After a reboot it needs no word from an edge to send a write. It gets none, and then loses power.
 		d.blockTCP(true)
-		p := d.boot()
+		p = d.boot()
 		_, err := fmt.Fprintln(p.Input, "at once")
 		c.must(err)
 		c.awaitPayloads(d.topic(), "first\nat once\n")

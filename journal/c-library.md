@@ -1,0 +1,58 @@
+# A C library for meters
+
+## The problem
+
+Meters' firmware is C, and only the Go client spoke datagrams. A trial, by a model, wrote 212 dense lines for one write to one edge, without commands, renewal, several edges or TLS as a fallback.
+By MQTT a meter that connects for each reading pays 6,354 bytes and four round trips, against 622 and one. The targets were 24 KiB of code, 4 KiB of state, no heap, and 5 MB a month.
+
+## Choices
+
+| question | options | choice |
+|---|---|---|
+| Writes in flight | A window of 16, as in Go, needs a queue in flash and the rules for gaps and leases. One at a time needs neither. | One, each in a registration of its own. A backlog drains at one write a round trip, which a meter can afford. |
+| How it runs | Blocking calls are easiest to port. But a listener must serve four sockets, and a frozen edge would stall all of them. | One `hg_poll` that never waits for the network, except in `tls_write`. A blocking `tls_open` is allowed, since modems offer no other. |
+| TLS library | Debian 12 has Mbed TLS 2.28, without TLS 1.3. conda-forge has 4.1, with the exporter. Meters use Mbed TLS, and a first build should need only Debian. | Both, behind one header: about 250 lines each. Having two also kept OpenSSL's habits out of the platform's interface. |
+| Who reads certificates | The platform could hand over parsed fields. Then every port repeats the rules for rotation, revoked edges and renewals. | The core reads DER (1.3 KiB) and has the rules (1.6 KiB). The platform only verifies. |
+| Renewal's key | A new key needs a proof, and a way to swap two secrets in one step. Meters often keep theirs in a secure element. | The same key. |
+
+## Flash
+
+| design | erases of 4 KiB for a reading of 190 bytes | |
+|---|---|---|
+| Two slots, rewritten in turn | 2, by arithmetic | 10,000 erases last 15 weeks. |
+| A log that begins a new sector at each boot, so that it never meets a torn tail | 1, by arithmetic, for a meter that is off between readings | The same order of wear. |
+| A log that steps over torn records | 0.20, measured | Chosen. |
+
+Each state record is whole, with any pending write, so a decayed record hides no later one. The ticket changes only every few days, and is a record apart.
+A header has its own CRC, so that a scan never looks for records inside a torn payload.
+
+A write is saved *unbound* unless it can be sent at once. Binding it in `hg_publish` whenever a voucher held was simpler. But a write whose ticket had ended would then be unknown at a give-up or a salvage, though it never left the device.
+
+## Commands
+
+Saving after the device has acted runs a command twice at a power cut, and saving before loses it in silence. So the number is saved before, the place after, and a record between the two is reported as doubtful.
+The same comparison covers a cluster that has gone back in time, with no list of identities. Its price: a new command whose number is not above the last one run is only doubtful.
+
+## Size
+
+| step | code, bytes | state |
+|---|---|---|
+| First build | 26,403 | 4,136 |
+| Calls for each width of number, in place of one with a 64-bit argument and a size | 25,851 | |
+| Durations in 32 bits, and the busiest fields first in the struct, measured together | 24,459 | 3,992 |
+| The sentences of `hg_describe` counted apart, and dates worked out in 32 bits | 23,410 | |
+
+The last row is mostly a change of measure: those sentences take 953 bytes, and a device that logs numbers does not link them.
+
+## What the tests found
+
+- **A meter that is off between readings repeated requests at every boot.** What a read or an open had taught it arrived after the write's last save, and was lost. It is now saved once the link is idle. A case that counts datagrams across reboots found that.
+- The first fuzzer played 150 steps for an input, and 20,000 inputs took nine minutes. It now plays 12.
+- The first run of 1,000 meters used up the test's file descriptors, since its relay remembered each boot's port for a minute. It now forgets after 12 s, as a hasty NAT would, and the meters check every 10 s.
+
+Seventeen bugs were planted, one at a time, in the writer, the reader, the store and the parsers, such as a missing save, an ignored CRC and a life counted from arrival. The cases or 1,000 simulated stories caught each one.
+
+## The fleet
+
+1,000 copies of `meter` on Mbed TLS went through the 15 faults that `every-fault` deals the cluster, on 250 slots, over links that lose, double and delay datagrams.
+They stored 41,859 records, and the audit found nothing. They were killed 4,442 times at random and 5,792 times in the middle of a write to their state files. Of 4,000 commands they ran 3,992 once, and reported 8 as doubtful.
