@@ -19,3 +19,8 @@ func move(call, fd uintptr, b []byte) (int, error) {
 	}
 	return int(n), nil
 }
+
+func wakeFor(fd uintptr, bytes int) {
+	value := int32(bytes)
+	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0)
+}

@@ -74,6 +74,21 @@ func (s *Socket) Read(b []byte) (int, error) {
 // may take any time. Only the reader may call it.
 func (s *Socket) LimitSilence(limit time.Duration) { s.silence = limit }
 
+// dozeBytes is less than a new socket's buffer holds, so that waiting for them changes no window.
+const dozeBytes = 56 << 10
+
+// Doze has the kernel wake the reader only for tens of kilobytes, or the stream's end. Once that is turned
+// off, it wakes the reader for what has come meanwhile. Any goroutine may call it after Gather.
+func (s *Socket) Doze(on bool) {
+	least := 1
+	if on {
+		least = dozeBytes
+	}
+	if s.raw != nil {
+		_ = s.raw.Control(func(fd uintptr) { wakeFor(fd, least) }) // it fails only once the socket is closed
+	}
+}
+
 // network is a Socket's reads from the kernel.
 type network struct{ *Socket }
 

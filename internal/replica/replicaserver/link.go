@@ -48,7 +48,10 @@ func (s *server) serveLink(_ context.Context, c *conn) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.peer.Name, err)
 	}
-	defer s.enter(func() { s.node.Disconnect(edge) })
+	defer s.enter(func() {
+		s.node.Disconnect(edge)
+		s.copies.release(c.socket)
+	})
 
 	err = duplex(out, func() error { return s.readLink(c, out, edge, relieved) })
 	for _, fault := range []error{wire.ErrMalformed, wire.ErrTooLarge, wire.ErrVersion, wire.ErrWrongGroup, replica.ErrFlooded, replica.ErrOldFormat, pki.ErrNoStatement} {
@@ -83,7 +86,7 @@ func (s *server) readLink(c *conn, out *sendQueue, edge *replica.Edge, relieved 
 		err = s.node.Receive(edge, &request)
 		look()
 	}
-	for traded := false; err == nil; {
+	for traded, copies := false, false; err == nil; {
 		if frame, err = wire.ReadFrame(c, frame, wire.BatchHeadSize+wire.MaxBatch); err != nil {
 			break
 		}
@@ -131,8 +134,13 @@ func (s *server) readLink(c *conn, out *sendQueue, edge *replica.Edge, relieved 
 		case wire.TypeLockedKeys:
 			err = s.takeLockedKeys(frame)
 			continue
-		case wire.TypeBatch, wire.TypeCopy:
+		case wire.TypeBatch:
 			c.socket.ReadAhead()
+		case wire.TypeCopy:
+			if c.socket.ReadAhead(); !copies {
+				copies = true
+				s.enter(func() { s.copies.admit(c.socket) })
+			}
 		case wire.TypeTail:
 			out.shrinks.Store(true)
 		}

@@ -75,6 +75,7 @@ type server struct {
 	mu     sync.Mutex // the node's lock
 	node   *replica.Node
 	posted []*sendQueue // have been posted to since mu was locked
+	copies dormitory
 
 	lanes       [vsr.Lanes]*lane
 	pool        *pool
@@ -337,6 +338,7 @@ func (s *server) locked(event func(), posted []*sendQueue) []*sendQueue {
 	s.watchRevocations()
 	s.watchPast()
 	s.watchNames()
+	s.copies.set(s.node.CopiesCanWait())
 	if err := s.node.Err(); err != nil {
 		s.halt(err)
 	}

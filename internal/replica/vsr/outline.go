@@ -117,6 +117,8 @@ type copies struct {
 	byID  map[uint64]*[]byte // from spare.Sized
 	order []uint64           // oldest first; some have been used since
 	bytes int64
+
+	usedUntil time.Duration // another outline is expected before then
 }
 
 func (c *copies) remove(id uint64) {
@@ -148,6 +150,12 @@ type waitingOutline struct {
 
 // WantsCopies reports whether this is a backup that can use new entries.
 func (r *Replica) WantsCopies() bool { return r.mode != leading && r.member() && !r.backup.far }
+
+// CopiesCanWait reports whether copies need not be offered as they come: outlines keep coming, and none lacks a copy.
+// The next one that does ends that, and so does a pause in them.
+func (r *Replica) CopiesCanWait() bool {
+	return r.mode == following && len(r.backup.outlines) == 0 && r.now < r.copies.usedUntil
+}
 
 // OfferCopy gives the replica an edge's copy of a batch. It takes over the buffer, which is from spare.Sized.
 func (r *Replica) OfferCopy(id uint64, commands *[]byte) {
@@ -207,6 +215,7 @@ func (r *Replica) fillOutline(m *Outline) {
 		return
 	}
 	r.counts.Outlines++
+	r.copies.usedUntil = r.now + r.cfg.Heartbeat/4
 	r.onPrepare(&Prepare{View: m.View, Commit: m.Commit, Relay: m.Relay, Entries: []Entry{e}})
 }
 
