@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 )
 
 // A Cursor reads fields from the front of a buffer. Past the end it returns
@@ -52,6 +53,16 @@ func (c *Cursor) U64() uint64 { return le.Uint64(c.fixed(8)) }
 
 // Varint reads an unsigned LEB128 number.
 func (c *Cursor) Varint() uint64 {
+	if len(c.b) >= 8 { // commit numbers and times take six or seven bytes, which are read without a loop
+		word := le.Uint64(c.b)
+		if ends := ^word & 0x8080808080808080; ends != 0 {
+			c.b = c.b[bits.TrailingZeros64(ends)/8+1:]
+			word &= ends ^ (ends - 1)
+			word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+			word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+			return word&0x000000000fffffff | word&0x0fffffff00000000>>4
+		}
+	}
 	v, n := binary.Uvarint(c.b)
 	if n <= 0 {
 		c.b, c.short = nil, true
