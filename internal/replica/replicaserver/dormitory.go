@@ -8,6 +8,8 @@ import "slices"
 type dormitory struct {
 	links  []dozer
 	dozing bool
+	woken  bool // since the last tick
+	barred bool // until the next
 }
 
 type dozer interface{ Doze(on bool) }
@@ -21,11 +23,16 @@ func (d *dormitory) release(link dozer) {
 	d.links = slices.DeleteFunc(d.links, func(l dozer) bool { return l == link })
 }
 
-func (d *dormitory) set(dozing bool) {
+// tick has the links that dozed through a whole tick stay awake for the next, since pings share them.
+func (d *dormitory) tick() { d.barred, d.woken = d.dozing && !d.woken, false }
+
+// set follows each event.
+func (d *dormitory) set(copiesCanWait bool) {
+	dozing := copiesCanWait && !d.barred
 	if dozing == d.dozing {
 		return
 	}
-	d.dozing = dozing
+	d.dozing, d.woken = dozing, d.woken || !dozing
 	for _, link := range d.links {
 		link.Doze(dozing)
 	}

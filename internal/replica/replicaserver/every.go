@@ -35,6 +35,7 @@ func (s *server) tick(ctx context.Context) {
 	defer timer.Stop()
 	event := func() {
 		s.node.Tick()
+		s.copies.tick()
 		period = s.node.TickPeriod()
 	}
 	for {

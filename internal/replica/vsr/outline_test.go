@@ -70,3 +70,21 @@ func TestOnlyOutlinesThatHaveWaitedAreLate(t *testing.T) {
 		t.Errorf("outlines are late through op %d", op)
 	}
 }
+
+func TestCopiesWaitOnlyAtABackupBetweenOutlines(t *testing.T) {
+	for name, c := range map[string]struct {
+		change  func(*Replica)
+		canWait bool
+	}{
+		"just after an outline": {func(*Replica) {}, true},
+		"when one lacks a copy": {func(r *Replica) { r.backup.outlines = []waitingOutline{{}} }, false},
+		"in a pause":            {func(r *Replica) { r.now += time.Second }, false},
+		"at a candidate":        {func(r *Replica) { r.mode = standing }, false},
+	} {
+		r := &Replica{mode: following}
+		r.copies.usedUntil = time.Millisecond
+		if c.change(r); r.CopiesCanWait() != c.canWait {
+			t.Errorf("%s, copies can wait: %t", name, !c.canWait)
+		}
+	}
+}
