@@ -83,6 +83,50 @@ func TestMovedGatewaysKeepTheirConnectionsSessionsTicketsAndCommands(t *testing.
 	c.publish(stream, "t", "c")
 }
 
+func TestASplitOfAllLeavesGroup0OnlyCommands(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, Lease: localtest.Patience})
+	unmoved := func(name string) string { // by a split of half
+		for m := (&wire.Map{Roots: 1}).With(wire.GroupSplit{}); wire.Owner(m, name) == 1; {
+			name += "x"
+		}
+		return name
+	}
+	file := filepath.Join(t.TempDir(), "control.pem")
+	c.command([]string{"credential", "issue", unmoved("control"), "--role", "gateway", "--topics", "commands/", "--out", file})
+	credential, err := pki.Load(file)
+	c.must(err)
+	control, valve := c.connectMQTT(credential, 0), c.connectMQTT(c.mqttGatewayIn(0, 1, unmoved("gw"), "commands/gw/"), 0)
+	valve.ask(valve.Subscribe(1, 1, valveFilter), mqtt.SubAck)
+	meter, survivor := c.client(unmoved("meter"), 1), c.Replicas[0]
+	first := c.publish(meter, "t", "before")
+	c.agree()
+	early := c.copyDisk(survivor)
+
+	c.resize("split 0 --all")
+	control.ask(control.Publish(nil, 1, 1, "commands/gw/valve", []byte("open")), mqtt.PubAck)
+	valve.take("open")
+	second := c.publish(meter, "t", "after")
+	c.command(argv("credential inspect "+unmoved("control")), "group 0")
+	c.command(argv("consume t --limit 2"), "before", "after")
+	c.command(argv("split 0 --all"), "already")
+	c.commandFails(argv("split 0 --into 2"), "only commands")
+	c.commandFails(argv("split 1 --all"), "only for group 0")
+
+	// The edge's own file says who moved, and so does the log of a parent that has gone back in time.
+	c.must(local.Each(c.Group(0), (*local.Replica).Kill), c.Edges[0].Stop(), c.Edges[0].Start())
+	if third := c.publish(meter, "t", "alone"); second.Offset != first.Offset+1 || third.Offset != second.Offset+1 {
+		t.Errorf("the meter's writes got %+v, %+v and %+v", first, second, third)
+	}
+	c.must(survivor.RestoreDisk(early))
+	_, err = c.Salvage(c.ctx(), survivor)
+	c.must(err)
+	c.expectGroups(2)
+	c.eventually("the parent refuses to answer for the meter", func() error {
+		_, err := c.Admin.InspectPrimary(c.ctx(), unmoved("meter"))
+		return mentions(fmt.Sprint(err), []string{"in group 1"})
+	})
+}
+
 func TestASplitCanBeRepeatedAndCalledOff(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Groups: 2, Edges: 1})
 	other := c.copyWithAuthority()

@@ -27,7 +27,7 @@ func (n *Node) hearFromGroup(group int, m *wire.Map) {
 		return
 	case group != 0 && group == a.splits.Newborn(&a.lineups):
 		command = broker.AppendSettle(nil, a.lineups.Next.Number)
-	case m.Version() > a.splits.Map.Version():
+	case m.Version() > a.splits.Map.Version() && m.Format() <= t.format:
 		command = broker.AppendAdoptMap(nil, n.config.Group, m)
 	default:
 		return

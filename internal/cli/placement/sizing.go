@@ -74,6 +74,9 @@ func (f *FleetFlags) writeNeeds(w io.Writer, n *capacity.Needs, made *config.Clu
 	cli.TableRow(w, "Memory", config.Size(n.ReplicaMemory).Rounded()+" for each replica")
 	cli.TableRow(w, "Disk", fmt.Sprintf("%s for each replica, which holds an hour of unread records; %s for each further hour",
 		config.Size(n.ReplicaDisk).Rounded(), config.Size(n.DiskPerHour).Rounded()))
+	if n.Groups > 1 {
+		fmt.Fprintln(w, "\nIf these gateways get commands, add 5 machines, and run \"harrowgate split 0 --all\" once the cluster is up. Commands then never queue behind a peak's readings.")
+	}
 	if made == nil {
 		return
 	}

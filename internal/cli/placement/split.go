@@ -39,10 +39,14 @@ up. Those gateways wait as they do in a failover, and keep their connections,
 sessions and tickets. No edge needs a restart. "harrowgate status --wait"
 returns when it is done.
 
+With --all, group 0 gives away all its gateways but those that write commands.
+Commands then share no log or queue with the readings of a large fleet.
+
 It is safe to repeat. Until the new group takes its gateways, --call-off ends it.
 After that a split cannot be undone. Under "harrowgate up" it needs no hosts,
 and up starts the new replicas.`,
 		Example: `  harrowgate split 0 --replicas r5,r6,r7,r8,r9 --dir grid
+  harrowgate split 0 --all --replicas r5,r6,r7,r8,r9 --dir grid
   harrowgate split 0 --call-off --dir grid`,
 		Args: cli.OneArgument("the group to split"),
 	}
@@ -51,6 +55,7 @@ and up starts the new replicas.`,
 	flags.StringSliceVar(&f.Hosts, "replicas", nil, "the `hosts` of the new group: five or three")
 	flags.StringSliceVar(&f.Commands, "commands", nil, "at the first split of a cluster of one group, the `prefixes` that gateways may follow from then on (default commands/)")
 	flags.StringSliceVar(&f.Keep, "keep", nil, "`names` of gateways that no split of this group is to move, beside those that may write commands")
+	flags.BoolVar(&f.All, "all", false, "move all of group 0's gateways but those that write commands, so that it has commands alone")
 	flags.IntVar(&f.Into, "into", 0, "the `number` of the new group, which tells another split of this group from a repeat of its last")
 	flags.BoolVar(&f.callOff, "call-off", false, "call the group's split off, and fail if it is too late")
 	flags.BoolVar(&f.Force, "force", false, "go on although some readers will stop, or the list of issued credentials is incomplete")
@@ -64,6 +69,8 @@ and up starts the new replicas.`,
 			return fmt.Errorf("--replicas lists %d hosts; a group has 5 replicas or 3", len(f.Hosts))
 		case f.callOff && len(f.Hosts) > 0:
 			return errors.New("give --call-off or --replicas, not both")
+		case f.All && group != 0:
+			return errors.New("--all is only for group 0, which has the commands")
 		case f.CopyRate < config.MiB:
 			return fmt.Errorf("--copy-rate is %v; it must be at least 1MiB", f.CopyRate)
 		}
@@ -82,6 +89,7 @@ type splitReport struct {
 
 	dir    string
 	groups int
+	all    bool
 }
 
 func split(ctx context.Context, op *cli.Operator, f splitFlags) error {
@@ -99,7 +107,7 @@ func split(ctx context.Context, op *cli.Operator, f splitFlags) error {
 	if err != nil {
 		return err
 	}
-	r := splitReport{op.Client.Group.Index, 0, []NodeFolder{}, []NodeFolder{}, cli.OrEmpty(f.Stay), op.Cluster.Dir, op.Cluster.GroupCount()}
+	r := splitReport{op.Client.Group.Index, 0, []NodeFolder{}, []NodeFolder{}, cli.OrEmpty(f.Stay), op.Cluster.Dir, op.Cluster.GroupCount(), f.All}
 	var next config.Cluster
 	var calledOff *config.Cluster
 	switch {
@@ -111,7 +119,7 @@ func split(ctx context.Context, op *cli.Operator, f splitFlags) error {
 		}
 		calledOff, err = parent.CallOff(ctx)
 	case made != 0:
-		r.Child, err = made, op.Cluster.SaveGroups()
+		r.Child, r.all, err = made, op.Cluster.Map().SplitOf(made).All, op.Cluster.SaveGroups()
 	default:
 		if stopped := unsplittable(ctx, op); len(stopped) > 0 && !f.Force {
 			return fmt.Errorf("nothing was changed, since these readers could not go on after a split: %s. They would stop with an error, and miss nothing. Change them, or add --force",
@@ -191,11 +199,18 @@ func (r splitReport) write(w io.Writer) {
 	case r.Child == 0:
 		fmt.Fprintf(w, "Group %d keeps its gateways.\n", r.Parent)
 		return
+	case len(r.New) == 0 && r.all:
+		fmt.Fprintf(w, "Group %d has given its gateways to group %d already.\n", r.Parent, r.Child)
+		return
 	case len(r.New) == 0:
 		fmt.Fprintf(w, "Group %d has been split onto these hosts already, which made group %d. To split it again, add --into %d.\n", r.Parent, r.Child, r.groups)
 		return
 	}
-	fmt.Fprintf(w, "Group %d is to get half of the gateways of group %d. These are its replicas:\n\n", r.Child, r.Parent)
+	share := "half"
+	if r.all {
+		share = "all"
+	}
+	fmt.Fprintf(w, "Group %d is to get %s of the gateways of group %d. These are its replicas:\n\n", r.Child, share, r.Parent)
 	WriteFoldersToStart(w, r.New)
 	if len(r.Kept) > 0 {
 		fmt.Fprintf(w, "These do not move, since they may write commands or were given with --keep: %s.\n", splitting.Some(r.Kept))

@@ -18,7 +18,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// splits returns the events at which every group is split, in order.
+// splits returns the events at which groups are split, in order.
 func (p *Plan) splits() []scenario.Event {
 	events := slices.DeleteFunc(p.clusterEvents(), func(e scenario.Event) bool { return e.Action != scenario.Split })
 	slices.SortStableFunc(events, func(a, b scenario.Event) int { return cmp.Compare(a.At.Lo, b.At.Lo) })
@@ -43,12 +43,22 @@ func (p *Plan) checkSplits() error {
 // lastMap returns which group will own each gateway at the end of the run. The splits that are yet to come have no commit numbers.
 func (p *Plan) lastMap(cluster config.Cluster) *wire.Map {
 	m := cluster.Map()
-	for range p.splits() {
-		for parent := range m.Count() {
-			m = m.With(wire.GroupSplit{Parent: parent})
+	for _, e := range p.splits() {
+		for _, parent := range parentsOf(&e, m) {
+			m = m.With(wire.GroupSplit{Parent: parent, All: e.All})
 		}
 	}
 	return m
+}
+
+// parentsOf returns the groups that an event splits.
+func parentsOf(e *scenario.Event, m *wire.Map) (parents []int) {
+	for group := range m.Count() {
+		if !m.Emptied(group) && (group == 0 || !e.All) {
+			parents = append(parents, group)
+		}
+	}
+	return parents
 }
 
 // A gang is the saboteurs of all the groups that there are so far, and performs the splits.
@@ -58,6 +68,7 @@ type gang struct {
 	start     time.Time
 	working   *errgroup.Group
 	saboteurs []*saboteur // by group
+	owners    *wire.Map
 }
 
 // run starts the saboteurs, and then splits. The caller waits for g.working.
@@ -65,13 +76,14 @@ func (g *gang) run(ctx context.Context) error {
 	for group, client := range g.own.Groups {
 		g.enlist(ctx, g.own.Group(group), client, 0)
 	}
+	g.owners = g.own.Config.Map()
 	for _, e := range g.splits() {
 		if err := g.saboteurs[0].until(ctx, e.At.Lo); err != nil {
 			return err
 		}
-		for _, parent := range g.saboteurs {
-			if err := g.split(ctx, parent, &e); err != nil {
-				return fmt.Errorf("split of group %d at %g s: %w", parent.group, e.At.Lo, err)
+		for _, parent := range parentsOf(&e, g.owners) {
+			if err := g.split(ctx, g.saboteurs[parent], &e); err != nil {
+				return fmt.Errorf("split of group %d at %g s: %w", parent, e.At.Lo, err)
 			}
 		}
 	}
@@ -100,10 +112,11 @@ func (g *gang) split(ctx context.Context, parent *saboteur, e *scenario.Event) e
 	limited, cancel := context.WithTimeout(ctx, resizeTimeout)
 	defer cancel()
 	began, child := g.now(), len(g.saboteurs)
-	replicas, cluster, err := g.own.Split(limited, parent.group, parent.starter(limited, e))
+	replicas, cluster, err := g.own.Split(limited, parent.group, e.All, parent.starter(limited, e))
 	if err != nil {
 		return err
 	}
+	g.owners = cluster.Map()
 	parent.aiming.Lock()
 	parent.faults = append(parent.faults, record.Fault{At: began, Until: g.now(), What: fmt.Sprintf("split group %d from group %d", child, parent.group)})
 	parent.aiming.Unlock()

@@ -15,8 +15,8 @@ const splitRetry = 100 * time.Millisecond
 
 // Split runs "harrowgate split" until that succeeds, and gives the new replicas to start. It returns them, and the cluster's
 // file with their group, once they have a primary. Cluster.Replicas stays as it is until FollowResizes.
-func (c *Cluster) Split(ctx context.Context, group int, start func([]*Replica) error) (made []*Replica, file config.Cluster, err error) {
-	for made, file, err = c.planSplit(ctx, group); err != nil; made, file, err = c.planSplit(ctx, group) {
+func (c *Cluster) Split(ctx context.Context, group int, all bool, start func([]*Replica) error) (made []*Replica, file config.Cluster, err error) {
+	for made, file, err = c.planSplit(ctx, group, all); err != nil; made, file, err = c.planSplit(ctx, group, all) {
 		if !pause(ctx, splitRetry) {
 			return nil, file, err
 		}
@@ -42,14 +42,14 @@ func (c *Cluster) Split(ctx context.Context, group int, start func([]*Replica) e
 	}
 }
 
-func (c *Cluster) planSplit(ctx context.Context, group int) (made []*Replica, file config.Cluster, err error) {
+func (c *Cluster) planSplit(ctx context.Context, group int, all bool) (made []*Replica, file config.Cluster, err error) {
 	c.spares.planning.Lock()
 	defer c.spares.planning.Unlock()
 	if file, err = config.LoadCluster(c.Dir); err != nil {
 		return nil, file, err
 	}
 	child := fmt.Sprint(admin.ServingWithin(ctx, file, admin.DefaultTimeout).GroupCount())
-	if said, err := exec.CommandContext(ctx, c.options.Binary, "split", fmt.Sprint(group), "--into", child, "--dir", c.Dir).CombinedOutput(); err != nil {
+	if said, err := exec.CommandContext(ctx, c.options.Binary, "split", fmt.Sprint(group), "--into", child, fmt.Sprint("--all=", all), "--dir", c.Dir).CombinedOutput(); err != nil {
 		return nil, file, fmt.Errorf("%w: %s", err, said)
 	}
 	if file, err = config.LoadCluster(c.Dir); err == nil {

@@ -72,7 +72,8 @@ type Event struct {
 	Factor    float64
 	Period    float64 // in which a slow process runs and stands still
 	Age       float64
-	Size      int // of a resize
+	Size      int  // of a resize
+	All       bool // a split is of the first group alone, and leaves that only commands
 	// Meanwhile, of a resize or a split, strikes a new replica while it copies, and then the new replicas' first primary.
 	Meanwhile Action
 	// In bytes a second, or 0 for no limit.

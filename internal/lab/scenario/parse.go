@@ -231,6 +231,8 @@ func (s *Scenario) parseEvent(t *table) Event {
 	}
 	t.onlyIf(e.Action == Resize || e.Action == Split, "meanwhile", "resize and split")
 	e.Meanwhile = Action(t.text("meanwhile", "", string(Kill), string(PowerLoss), string(Pause)))
+	t.onlyIf(e.Action == Split, "moves", "split")
+	e.All = t.text("moves", "half", "half", "all") == "all"
 	e.Fraction = t.number("fraction", 1, aChance)
 	e.Every = t.number("every", 0, aLength)
 	factors := aFactor

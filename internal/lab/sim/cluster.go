@@ -17,6 +17,7 @@ type cluster struct {
 	couriers couriers
 	billing  *billing // nil unless groups are split
 	orders   orders
+	emptying bool      // see features
 	owners   *wire.Map // with every fork that is committed; nil until a split is planned
 }
 

@@ -79,7 +79,7 @@ func (w *World) startSplit(size int) *split {
 	s.parent = &cast{plan: s.parent.plan, machines: s.parent.machines} // the real one gets no heir
 	stay := []wire.Key{wire.KeyOf("gw0"), wire.KeyOf("control")}
 	slices.SortFunc(stay, wire.CompareKeys)
-	s.planned = c.owners.With(wire.GroupSplit{Parent: w.index, Stay: stay, Lineup: s.frame()})
+	s.planned = c.owners.With(wire.GroupSplit{Parent: w.index, All: c.emptying && w.index == 0, Stay: stay, Lineup: s.frame()})
 
 	p := w.plan
 	p.Replicas, p.Gateways, p.Consumers, p.ClockRate, p.Group = size, 0, 0, 0, wire.Group{Index: len(c.groups), Count: 1}
@@ -133,6 +133,9 @@ func (o *oracle) followSplit(e vsr.Entry) {
 	}
 	s := w.casts[lineups.Next.Number].split
 	g := s.child
+	if s.planned.SplitOf(g.index).All {
+		w.count("split: of all gateways", 1)
+	}
 	if s.calledOff || s.forked() || g.index != len(c.groups) {
 		w.failf("group %d begins at op %d, though it was called off or there is one already", g.index, e.Op)
 	}
@@ -215,6 +218,7 @@ func (w *World) addPublishers() {
 // playSplits is play for a cluster that grows.
 func (w *World) playSplits(seed uint64, with features) Result {
 	w.plan.allowSplits()
+	w.cluster.emptying = with.emptying && w.plan.UpgradeBy == 0
 	if with.orders || with.mqtt {
 		w.plan.Limits.Topics = max(w.plan.Limits.Topics, 64)
 	}

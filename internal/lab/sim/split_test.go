@@ -44,6 +44,34 @@ func TestSplitsUnderRandomFaults(t *testing.T) {
 	}
 }
 
+func TestSplitsOfAllGatewaysUnderRandomFaults(t *testing.T) {
+	slow.Skip(t)
+	t.Parallel()
+	run, _ := Focused("split", "commands")
+	sum := Sweep(run, 1000, 30, 1)
+	for _, f := range sum.Failures {
+		t.Fatalf("%v\nreplay it with: go run ./cmd/harrowgate-sim -focus split,commands -replay %d", f.Err, f.Seed)
+	}
+	if sum.Paths["split: of all gateways"] == 0 {
+		t.Error("no seed moved all gateways")
+	}
+}
+
+// The oracle and the edges go by the log's map, so only the plan shows a flag that was lost on the way.
+func TestASplitOfAllLeavesTheFirstGroupOnlyThoseThatStay(t *testing.T) {
+	t.Parallel()
+	script(t, splitPlan(), func(w *World, _ []*machine) {
+		w.cluster.emptying = true
+		s := w.startSplit(3)
+		w.until("the split had happened", s.forked)
+		for _, d := range w.devices {
+			d.put()
+			stays := wire.Owner(w.cluster.owners, d.cred.name) == 0
+			w.expect(stays == (d.cred.name == "gw0"), "only the writer of commands stayed, unlike "+d.cred.name)
+		}
+	})
+}
+
 func TestMovedGatewaysWaitLittleWhicheverReplicaFailsAtASplit(t *testing.T) {
 	t.Parallel()
 	for kind, harm := range []func(*machine){func(*machine) {}, func(m *machine) { m.crash(false) }, func(m *machine) { m.paused = true }} {

@@ -20,13 +20,14 @@ type features struct {
 	postponing                                              bool // of checkpoints
 	fences                                                  bool // within a run's time
 	split                                                   bool // which rules out all the others
+	emptying                                                bool // the first group's splits move all its gateways
 	mqtt, growth, expiries, shared, grouped, moved, resized bool
 }
 
 func featuresOf(seed uint64) features {
 	return features{
 		mqtt: seed%5 == 0, growth: seed%13 == 6, expiries: seed%3 == 1, orders: seed%8 == 2, shared: seed%7 == 3, grouped: seed%7 == 5, resized: seed%13 == 9,
-		readErrors: seed%17 == 8, postponing: seed%11 == 4, fences: seed%19 < 6,
+		readErrors: seed%17 == 8, postponing: seed%11 == 4, fences: seed%19 < 6, emptying: seed/1000%3 == 1,
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 // A Split is a wire.GroupSplit, as files and operators' requests have it.
 type Split struct {
 	Parent int    `toml:"parent" json:"parent"`
+	All    bool   `toml:"all,omitempty" json:"all,omitempty"`
 	At     uint64 `toml:"at,omitempty" json:"at,omitempty"`
 	ID     ID     `toml:"id" json:"id"`
 	Stay   []ID   `toml:"stay,multiline,omitempty" json:"stay,omitempty"`
@@ -41,7 +42,7 @@ func GroupMapOf(m *wire.Map) (GroupMap, error) {
 		if err != nil {
 			return g, fmt.Errorf("the replicas of group %d: %w", g.Count(), err)
 		}
-		g.Splits = append(g.Splits, Split{s.Parent, uint64(s.At), s.ID, collect(s.Stay, func(k wire.Key) ID { return k }), l})
+		g.Splits = append(g.Splits, Split{s.Parent, s.All, uint64(s.At), s.ID, collect(s.Stay, func(k wire.Key) ID { return k }), l})
 	}
 	return g, nil
 }
@@ -50,7 +51,7 @@ func GroupMapOf(m *wire.Map) (GroupMap, error) {
 func (g GroupMap) Wire() *wire.Map {
 	return &wire.Map{Roots: g.Roots, Commands: g.Commands, Splits: collect(g.Splits, func(s Split) wire.GroupSplit {
 		l := wire.Lineup{Number: uint16(s.Lineup.Number), Size: uint8(len(s.Lineup.Replicas)), Begun: true, Addresses: s.Lineup.Text()}
-		return wire.GroupSplit{Parent: s.Parent, At: wire.Commit(s.At), ID: s.ID, Stay: collect(s.Stay, func(k ID) wire.Key { return k }), Lineup: l}
+		return wire.GroupSplit{Parent: s.Parent, All: s.All, At: wire.Commit(s.At), ID: s.ID, Stay: collect(s.Stay, func(k ID) wire.Key { return k }), Lineup: l}
 	})}
 }
 

@@ -114,15 +114,16 @@ func following(head vsr.Header, skipped wire.Commit, numbers int, buf []byte) vs
 }
 
 // entries returns those that follow the survivor's last. The first skips so many commit numbers,
-// and begins the history. A successor is at least in format 5, and in the one that its names need.
+// and begins the history. A successor is at least in format 5, and in the one that its names and its map need.
 func (s Seam) entries(head vsr.Header, skip wire.Commit, lead time.Duration, revocations []config.Revocation) []vsr.Entry {
 	var entries []vsr.Entry
 	head.View = max(head.View, cmp.Or(s.enters, s.Lineup).FirstView())
+	head.Format = max(head.Format, uint8(s.Map.Format()))
 	for _, name := range s.lacking {
 		head.Format = max(head.Format, uint8(name.Format()))
 	}
 	add := func(skipped wire.Commit, numbers int, buf []byte) {
-		head.Format, head.Clock = max(head.Format, uint8(wire.Format5)), s.clock(head, lead)
+		head.Clock = s.clock(head, lead)
 		e := following(head, skipped, numbers, buf)
 		entries, head = append(entries, e), e.Header
 	}

@@ -15,6 +15,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/resizing"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -31,6 +32,7 @@ type Wish struct {
 	Stay     []string // names that the parent keeps: see Survey
 	Keep     []string // those of them that the operator has named
 	Into     int      // the new group, or 0 for whichever is next
+	All      bool     // see wire.GroupSplit
 	// Force lets gateways move that earlier splits kept, if there is no room to keep them again.
 	Force bool
 }
@@ -50,7 +52,7 @@ func (p *Parent) Made(w Wish) (int, error) {
 	}
 	s := m.SplitOf(child)
 	switch {
-	case s != nil && s.Parent == p.index() && (len(w.Hosts) == 0 || config.SameHosts(w.Hosts, p.Cluster.Splits[child-m.Roots].Lineup.Hosts())):
+	case s != nil && s.Parent == p.index() && (s.All || !w.All) && (len(w.Hosts) == 0 || config.SameHosts(w.Hosts, p.Cluster.Splits[child-m.Roots].Lineup.Hosts())):
 		return child, nil
 	case w.Into != 0 && w.Into != m.Count():
 		return 0, fmt.Errorf("nothing was changed, since the next split makes group %d, and not group %d", m.Count(), w.Into)
@@ -74,7 +76,7 @@ func (p *Parent) Split(ctx context.Context, w Wish) (next config.Cluster, called
 	case turn != nil && !turn.Is(own):
 		return next, nil, fmt.Errorf("another operator is splitting the group, onto %s; let that finish, or add --call-off", strings.Join(turn.Lineup.Hosts(), ","))
 	case own != nil && (len(w.Hosts) == 0 || config.SameHosts(w.Hosts, own.Lineup.Hosts())) &&
-		slices.Equal(own.Stay, p.stay(w)) && slices.Equal(p.Cluster.Splitting.Commands, w.Commands):
+		own.All == w.All && slices.Equal(own.Stay, p.stay(w)) && slices.Equal(p.Cluster.Splitting.Commands, w.Commands):
 		return p.Cluster.AfterSplitting(), calledOff, p.announce(ctx)
 	}
 	plan, err := p.design(w)
@@ -128,7 +130,7 @@ func (p *Parent) ownPlan() *config.Split {
 // that later splits know of them, and those that the parent's earlier splits listed and that would move now.
 func (p *Parent) stay(w Wish) []config.ID {
 	before := p.Cluster.Map()
-	m := before.With(wire.GroupSplit{Parent: p.index()})
+	m := before.With(wire.GroupSplit{Parent: p.index(), All: w.All})
 	var keys []config.ID
 	for _, name := range w.Stay {
 		if wire.Owner(m, name) == m.Count()-1 {
@@ -174,6 +176,10 @@ func (p *Parent) design(w Wish) (plan config.Splitting, err error) {
 	switch {
 	case c.GroupCount() == wire.MaxGroups:
 		return plan, fmt.Errorf("the cluster has %d groups, which is the most", wire.MaxGroups)
+	case c.Map().Emptied(p.index()):
+		return plan, fmt.Errorf("group %d has only commands, which no split divides; split another group", p.index())
+	case w.All && !wire.Format(log.Format).Has(rule.SplitsOfAll):
+		return plan, fmt.Errorf("--all needs cluster format %d; finish the upgrade first", rule.SplitsOfAll)
 	case log.Lineups.Next != nil:
 		return plan, errors.New("the group is being resized; let that finish, or call it off")
 	case log.Splits.Newborn != 0:
@@ -183,7 +189,7 @@ func (p *Parent) design(w Wish) (plan config.Splitting, err error) {
 	case log.RestoreUnfinished:
 		return plan, errors.New(`the group has been restored; run "harrowgate restore finish" first`)
 	}
-	plan = config.Splitting{Commands: w.Commands, Split: config.Split{Parent: p.index(), ID: c.History(p.index()), Stay: p.stay(w)}}
+	plan = config.Splitting{Commands: w.Commands, Split: config.Split{Parent: p.index(), All: w.All, ID: c.History(p.index()), Stay: p.stay(w)}}
 	if plan.Lineup, err = p.Design(w.Wish); err != nil {
 		return plan, err
 	}

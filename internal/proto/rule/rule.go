@@ -203,6 +203,10 @@ const (
 	FleetNamedSender Rule = 7 // a status or a cancellation may name the command's sender
 	FleetExactLines  Rule = 7 // only the number of a line of an HTTPS response shows that its command arrived
 
+	// Groups.
+
+	SplitsOfAll Rule = 7 // a split may move all of its parent's gateways
+
 	// Kafka.
 
 	KafkaWholeClientHashes Rule = 7 // a consumer group keeps each reader's whole hash, and not a union of their bits

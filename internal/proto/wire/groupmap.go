@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+
+	"corvale.example/harrowgate/internal/proto/rule"
 )
 
 // Limits on a [Map].
@@ -24,9 +26,11 @@ type Map struct {
 	Commands []string
 }
 
-// A GroupSplit gave about half of a group's gateways to a new group, its child.
+// A GroupSplit gave about half of a group's gateways, or all, to a new group, its child.
 type GroupSplit struct {
 	Parent int
+	// All, from format 7 on, leaves the parent only those in Stay, and the names that choose it. So group 0 can have commands alone.
+	All bool `json:",omitempty"`
 	// At is the last commit number that the two logs share. The child's own numbers go on from it.
 	At Commit
 	ID [16]byte // the child's first history
@@ -70,6 +74,29 @@ func (m *Map) LastSplit(group int) (count int, at Commit) {
 	return 0, 0
 }
 
+// Emptied reports whether a split has taken all of a group's gateways.
+func (m *Map) Emptied(group int) bool {
+	return m != nil && slices.ContainsFunc(m.Splits, func(s GroupSplit) bool { return s.All && s.Parent == group })
+}
+
+// Format returns the lowest format that understands the map.
+func (m *Map) Format() Format {
+	if m != nil && slices.ContainsFunc(m.Splits, func(s GroupSplit) bool { return s.All }) {
+		return Format(rule.SplitsOfAll)
+	}
+	return Format(rule.Splits)
+}
+
+// Contradicts reports whether two maps differ on whom a split has moved. An operator's program of release 0.6.0 drops GroupSplit.All.
+func (m *Map) Contradicts(other *Map) bool {
+	for i := range min(m.Version(), other.Version()) {
+		if m.Splits[i].All != other.Splits[i].All {
+			return true
+		}
+	}
+	return false
+}
+
 // Writer returns the group that gave out a commit number of a group's log: that group, or one that it descends from.
 func (m *Map) Writer(group int, commit Commit) int {
 	for s := m.SplitOf(group); s != nil && commit <= s.At; s = m.SplitOf(group) {
@@ -82,12 +109,13 @@ func (m *Map) Writer(group int, commit Commit) int {
 // half anew, so it halves what is left, and tables that are indexed by keys stay even.
 // A name that chooses its group stays whatever its key is: see Owner.
 func (m *Map) Moves(child int, key *Key) bool {
+	s := &m.Splits[child-m.Roots]
 	h := le.Uint64(key[8:]) + uint64(child)*0x9e3779b97f4a7c15 // SplitMix64
 	h = (h ^ h>>30) * 0xbf58476d1ce4e5b9
-	if (h^h>>27)*0x94d049bb133111eb>>63 == 0 {
+	if (h^h>>27)*0x94d049bb133111eb>>63 == 0 && !s.All {
 		return false
 	}
-	_, stays := slices.BinarySearchFunc(m.Splits[child-m.Roots].Stay, *key, CompareKeys)
+	_, stays := slices.BinarySearchFunc(s.Stay, *key, CompareKeys)
 	return !stays
 }
 
@@ -163,10 +191,13 @@ func (m *Map) IsCommand(topic []byte) bool {
 	return slices.ContainsFunc(m.Commands, func(prefix string) bool { return len(topic) >= len(prefix) && string(topic[:len(prefix)]) == prefix })
 }
 
+// movesAll is added to the parent of a split with All.
+const movesAll = 128
+
 // Append appends the map.
 //
 //	| roots 1 | prefixes 1 | (length 1 | prefix)... | splits 1 | splits |
-//	a split: | parent 1 | at 8 | id 16 | keys 2 | keys | lineup 2 | size 1 | length 2 | addresses |
+//	a split: | parent 1, plus 128 for All | at 8 | id 16 | keys 2 | keys | lineup 2 | size 1 | length 2 | addresses |
 func (m *Map) Append(b []byte) []byte {
 	b = append(b, byte(m.Roots), byte(len(m.Commands)))
 	for _, prefix := range m.Commands {
@@ -174,7 +205,7 @@ func (m *Map) Append(b []byte) []byte {
 	}
 	b = append(b, byte(len(m.Splits)))
 	for _, s := range m.Splits {
-		b = le.AppendUint16(append(AppendU64(append(b, byte(s.Parent)), s.At), s.ID[:]...), uint16(len(s.Stay)))
+		b = le.AppendUint16(append(AppendU64(append(b, byte(s.Parent)|Flag(s.All, movesAll)), s.At), s.ID[:]...), uint16(len(s.Stay)))
 		for _, key := range s.Stay {
 			b = append(b, key[:]...)
 		}
@@ -193,7 +224,8 @@ func ReadMap(c *Cursor) (*Map, error) {
 	splits, stay := int(c.U8()), 0
 	sound := m.Roots > 0 && m.Roots+splits <= MaxGroups
 	for i := 0; sound && i < splits; i++ {
-		s := GroupSplit{Parent: int(c.U8()), At: c.Commit(), ID: c.ID()}
+		parent := c.U8()
+		s := GroupSplit{Parent: int(parent &^ movesAll), All: parent&movesAll != 0, At: c.Commit(), ID: c.ID()}
 		for keys := c.U16(); keys > 0 && !c.Short(); keys-- {
 			s.Stay = append(s.Stay, c.ID())
 		}

@@ -117,12 +117,12 @@ func (b *Broker) changeSplits(cmd *wire.Command) error {
 		return nil
 	case cmd.Kind == kindPlanSplit:
 		group, since := int(c.U8()), c.U64()
-		if m, err := wire.ReadMap(&c); err == nil && m.Version() > 0 && group < m.Count()-1 && fitsPlan(m.SplitOf(m.Count()-1).Lineup) {
+		if m, ok := readMap(&c, b.entry.Format); ok && m.Version() > 0 && group < m.Count()-1 && fitsPlan(m.SplitOf(m.Count()-1).Lineup) {
 			return b.splits.Plan(&b.lineups, group, m, since)
 		}
 	case cmd.Kind == kindAdoptMap:
 		group := int(c.U8())
-		if m, err := wire.ReadMap(&c); err == nil && group < m.Count() {
+		if m, ok := readMap(&c, b.entry.Format); ok && group < m.Count() {
 			before, _ := b.splits.Map.LastSplit(b.splits.Group)
 			if after, _ := m.LastSplit(group); b.splits.Adopt(&b.lineups, group, m) && after != before {
 				b.beginPruning()
@@ -131,6 +131,11 @@ func (b *Broker) changeSplits(cmd *wire.Command) error {
 		}
 	}
 	return wire.ErrMalformed
+}
+
+func readMap(c *wire.Cursor, format wire.Format) (m *wire.Map, ok bool) {
+	m, err := wire.ReadMap(c)
+	return m, err == nil && m.Format() <= format
 }
 
 func fitsPlan(l wire.Lineup) bool {

@@ -23,7 +23,12 @@ var unsplit = &wire.Map{Roots: 1, Commands: []string{"commands/"}}
 // split forks the first group of a map, and returns the child.
 func (p *primary) split(t *testing.T, before *wire.Map) *primary {
 	t.Helper()
-	planned, forked := p.commitEntry(AppendPlanSplit(nil, 0, plannedSplit(before, 0, 1), 0)), p.commitEntry(AppendFork(nil, 1, vsr.Fork{}))
+	return p.splitBy(t, plannedSplit(before, 0, 1))
+}
+
+func (p *primary) splitBy(t *testing.T, plan *wire.Map) *primary {
+	t.Helper()
+	planned, forked := p.commitEntry(AppendPlanSplit(nil, 0, plan, 0)), p.commitEntry(AppendFork(nil, 1, vsr.Fork{}))
 	state, err := Load(bytes.NewReader(checkpointOf(t, p.Broker)))
 	if err = errors.Join(err, planned.Err, forked.Err); err != nil {
 		t.Fatal(err)
@@ -267,5 +272,52 @@ func TestAChildsCopiesOfCommandsAreNoLossToAnyReader(t *testing.T) {
 	release(own)
 	if got := child.readOne(t, "", from); got.Result != wire.Truncated {
 		t.Errorf("a reader that lacks one of the child's own records gets %+v", got)
+	}
+}
+
+func TestAfterASplitOfAllEachSideHasTheWholeLagOfItsOwnRecords(t *testing.T) {
+	parent := releasingPrimary()
+	parent.head.Format = uint8(wire.LatestFormat)
+	for _, prefix := range []string{"commands/", "meters/"} {
+		parent.operate(t, prefix, false, wire.PositionOpen, prefix, 0)
+	}
+	for range 500 {
+		parent.put(t, "commands/1")
+		parent.put(t, "meters/1")
+	}
+	for group, p := range []*primary{parent, parent.splitBy(t, splitOfAll())} {
+		p.commitEntry(nil)
+		if c := p.Consumers()(); c[group].Lag < 1000 || c[1-group].Lag > 10 {
+			t.Errorf("in group %d the lags are %d for commands, and %d for readings", group, c[0].Lag, c[1].Lag)
+		}
+	}
+}
+
+func splitOfAll() *wire.Map {
+	m := plannedSplit(unsplit, 0, 1)
+	m.Splits[0].All = true
+	return m
+}
+
+func TestFormat6TakesASplitOfAllForMalformedAsItsReleaseDoes(t *testing.T) {
+	for _, commands := range [][]byte{AppendPlanSplit(nil, 0, splitOfAll(), 0), AppendAdoptMap(nil, 0, splitOfAll())} {
+		p := newPrimary()
+		p.head.Format = uint8(wire.Format6)
+		if err := p.commitEntry(commands).Err; !errors.Is(err, wire.ErrMalformed) || p.Splits().Map != nil {
+			t.Errorf("it says %v, and has the map %+v", err, p.Splits().Map)
+		}
+	}
+}
+
+// An operator's program of release 0.6.0 sends such maps. Taking one would give half of the gateways to both groups.
+func TestAMapThatForgetsASplitOfAllIsRefused(t *testing.T) {
+	p := newPrimary()
+	p.head.Format = uint8(wire.LatestFormat)
+	p.commitEntry(AppendAdoptMap(nil, 0, splitOfAll()))
+	forgetful := plannedSplit(plannedSplit(unsplit, 0, 1), 1, 2)
+	p.commitEntry(AppendAdoptMap(nil, 0, forgetful))
+	err := p.commitEntry(AppendPlanSplit(nil, 0, forgetful, 0)).Err
+	if s := p.Splits(); !errors.Is(err, lineup.ErrOldMap) || !s.Map.Emptied(0) || s.Turn != nil {
+		t.Errorf("it says %v, and has %+v", err, s)
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
-// A split is a fork after which the old lineup goes on, with half of its gateways. The new lineup is then another
+// A split is a fork after which the old lineup goes on, with some of its gateways. The new lineup is then another
 // group, the child. Both apply the fork's entry alike, and a log becomes the child's at the first entry of the child's lineup.
 //
 // A child takes the next index, so splits must not overlap. An operator logs each plan in group 0 first, which
@@ -31,7 +31,7 @@ type Splits struct {
 func last(m *wire.Map) *wire.GroupSplit { return &m.Splits[len(m.Splits)-1] }
 
 func same(a, b *wire.GroupSplit) bool {
-	return a.Parent == b.Parent && a.Lineup.Number == b.Lineup.Number && a.Lineup.Addresses == b.Lineup.Addresses
+	return a.Parent == b.Parent && a.All == b.All && a.Lineup.Number == b.Lineup.Number && a.Lineup.Addresses == b.Lineup.Addresses
 }
 
 func (s *Splits) hasOwnTurn() bool { return s.Turn != nil && last(s.Turn).Parent == s.Group }
@@ -41,6 +41,8 @@ func (s *Splits) hasOwnTurn() bool { return s.Turn != nil && last(s.Turn).Parent
 func (s *Splits) Plan(lineups *State, group int, planned *wire.Map, since uint64) error {
 	next := last(planned)
 	switch {
+	case planned.Contradicts(s.Map):
+		return ErrOldMap
 	case planned.Version() <= s.Map.Version() && same(next, &s.Map.Splits[planned.Version()-1]):
 		return nil
 	case planned.Version() <= s.Map.Version():
@@ -80,7 +82,7 @@ func (s *Splits) Fork(at wire.Commit) {
 
 // Adopt takes a later map, in the log of the given group, and reports whether it was later. A log that has gone back in time may lack its own splits.
 func (s *Splits) Adopt(lineups *State, group int, m *wire.Map) bool {
-	if m.Version() <= s.Map.Version() || lineups.Branched() && s.hasOwnTurn() { // in the latter case, this is the fork's entry
+	if m.Version() <= s.Map.Version() || m.Contradicts(s.Map) || lineups.Branched() && s.hasOwnTurn() { // in the latter case, this is the fork's entry
 		return false
 	}
 	s.Map, s.Group, s.Turn = m, group, nil

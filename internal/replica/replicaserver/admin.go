@@ -1,6 +1,7 @@
 package replicaserver
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -222,10 +223,7 @@ func (b backend) check(change admin.Change) error {
 	if !b.node.Status().IsPrimary || b.node.Format() < wire.OldestFormat {
 		return replica.ErrNotPrimary
 	}
-	if s := change.Split; s != nil && s.Group != b.config.Group().Index {
-		return fmt.Errorf("%w: this is not group %d", admin.ErrInvalid, s.Group)
-	}
-	if err := checkRestore(change, b.node.Format()); err != nil {
+	if err := cmp.Or(checkSplit(change.Split, b.config.Group().Index, b.node.Format()), checkRestore(change, b.node.Format())); err != nil {
 		return err
 	}
 	if change.Command != nil && b.config.Group().Index != 0 {

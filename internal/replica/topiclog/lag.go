@@ -36,10 +36,10 @@ func unreadLog(o wire.Ownership, c *consumer, through wire.Commit, measure func(
 		if to := min(s.At, through); to > from {
 			sum, from = sum+measure(from, to), to
 		}
-		switch {
-		case !wire.IsAudit(c.prefix) && !m.IsCommand([]byte(c.prefix)):
+		switch stays := wire.IsAudit(c.prefix) || m.IsCommand([]byte(c.prefix)); {
+		case !stays && !s.All:
 			sum = (sum + 1) / 2
-		case side != s.Parent:
+		case stays != (side == s.Parent):
 			sum = 0
 		}
 	}

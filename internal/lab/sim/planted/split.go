@@ -19,6 +19,9 @@ var splitBugs = []bug{
 }
 
 var splitUnitBugs = map[bug][]string{
+	{"split: the log's map forgets that all gateways moved", "internal/proto/wire/groupmap.go", "All: parent&movesAll != 0, ", ""}: {
+		"./internal/lab/sim", "-run", "TestASplitOfAllLeavesTheFirstGroupOnlyThoseThatStay",
+	},
 	{"split: a child's holders name the old positions", "internal/replica/topiclog/split.go", "\t\t\th.position = renumbered[h.position]\n", ""}: {
 		"./internal/replica/broker", "-run", "TestAChildDropsGatewaysPositionsAtOnceAndKeepsSharesAsTheyWere",
 	},
