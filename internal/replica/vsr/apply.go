@@ -160,13 +160,9 @@ func (r *Replica) applyEntries(entries []Entry, tags []any) {
 }
 
 // decodeAhead uses the time for which entries will wait for the ones before them.
-// An entry that can be applied at once never waits for another goroutine. Two cores
-// take more time in all than one, so a backup uses a second only once it falls behind.
+// An entry that can be applied at once never waits for another goroutine.
 func (r *Replica) decodeAhead(entries []Entry) {
 	a, size := &r.applier, 0
-	if a.jobs == 0 && r.mode == following {
-		return
-	}
 	if a.jobs == 0 && len(entries) > 0 {
 		entries = entries[1:]
 	}
