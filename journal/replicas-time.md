@@ -1,0 +1,80 @@
+# A replica's time, apart from applying
+
+The aim was half of the servers' processor time for a write. This entry is about all that a replica does besides applying the log.
+Figures are from idle virtual machines of 32 cores with logs in memory, unless they say otherwise. Each sitting had another machine, so only figures within a table compare.
+
+    TMPDIR=/dev/shm GOMAXPROCS=8 bin/swarm -harrowgate $PWD/bin/harrowgate -meters -gateways 2000000 -edges 6 -workers 6 -rate 200000
+
+## Where the time goes
+
+These are shares of one backup, by `perf`, which also sees Go's monitoring thread. The first column is before the dozing below.
+
+| % | 200,000 writes/s | 40,000 | floor at 200,000 (est.) |
+|---|---|---|---|
+| applying, with decoding | 43 | 27 | |
+| links: system calls, ciphers, copying | 16 | 18 | 5 |
+| Go's scheduler | 14 | 15 | 2 |
+| its monitoring thread | 4 | 12 | 0 |
+| the index | 10 | 5 | 2 |
+| the log, mostly the kernel clearing new pages of memory | 6 | 5 | 1 |
+
+**So nothing here can halve a replica's time alone:** all but the first row at their floors would just do that. No single part is large, and each change below gains a few per cent.
+
+## Backups doze through their copies
+
+A backup was woken for each edge's copy of each batch, about 3,000 times a second, though a copy is of no use before its outline.
+Now it raises `SO_RCVLOWAT` on those links while outlines keep coming, and lowers it when one lacks a copy. The kernel then wakes all their readers together.
+An epoll set of the replica's own would save the two system calls for each link and entry, but would have to take deadlines and waiting writes from Go's poller too.
+
+| four backups' µs a write; one run each | woken for each copy | dozing |
+|---|---|---|
+| 8 processors | 22.1, 22.5 | 22.6, 20.6 |
+| 3 | 21.2 | 20.5 |
+| 2 | 20.4, 22.7 | 19.7, 21.1 |
+| *another sitting:* 8, and a million meters, which make four times the entries | 32.2, 28.3, 27.8 | 29.6, 27.7, 27.7 |
+
+That is about 4%, and within the noise of any one pair. Wake-ups fell by a seventh, and not by the half that was expected: each outline still wakes several threads. The p99 did not rise.
+Pings share those links, so one that has dozed through a whole tick stays awake for the next.
+
+## Fewer processors
+
+| five replicas' µs a write, and the p99 in ms | 8 | 3 | 2 | 1 |
+|---|---|---|---|---|
+| 200,000 writes/s | 28.7, 26.9; 22, 24 | 26.5; 20 | 25.0, 27.1; 23, 31 | |
+| 40,000 | 55.5; 13 | | 53.6; 14 | 44.7; 22 |
+
+One processor saves a fifth, but an acknowledgement then waits behind a merge of the index or a collection.
+
+## The monitoring thread
+
+Each write to the log is a system call that Go's scheduler hears of. That wakes the monitoring thread, which then naps 20 µs at a time for as long as any goroutine runs.
+With that thread's timer slack set to 1 ms from outside, five replicas on two processors took 46.6 µs a write at 40,000 a second in place of 53.6, and 25.1 in place of 25.0 at 200,000. **It is not in the product:**
+
+| way | why not |
+|---|---|
+| Write `/proc/TID/timerslack_ns` | It needs `CAP_SYS_NICE`, which containers lack. |
+| Set the slack, and run the program again | Every thread inherits it, and the scheduler's own naps of 3 µs would take a millisecond. |
+| Keep the log's calls from the scheduler | A stalled disk would then hold up each collection, and with it the beats. |
+
+## The index, and decoding
+
+These are the least of 30 short runs on a busy machine, in ns a write.
+
+| | before | after |
+|---|---|---|
+| sealing a run of 1,000 topics; of 300,000 | 93; 124 | 57; 97 |
+| reading a command and its submit; a primary's survey of it | 59; 65 | 52; 57 |
+
+The sort now begins at the first byte that differs, and stops once a topic is alone. Varints of up to eight bytes are read without a loop. Together they save about 1% of a replica.
+
+| tried or considered | result |
+|---|---|
+| Writing an item's ops in place | 73.4 ns a topic in a merge, against 73.5. |
+| Giving SHA-256 a padded block, and reading its state | 75 ns a key against 100, of which the block takes 55. It would rely on the layout of that state, for half a per cent. |
+| Sorting 32 MiB at once while nobody searches, which saves a merge | Not built: 2% (est.), and the first narrow read would scan eight times as much. |
+| No decoding ahead on a backup that keeps up | Committed and reverted. It was not timed by itself. It draws one random number less in the simulator, and three stories then fail: `TestAnMQTTGatewayWhoseHeldRecordsAreKeptFreesAFullDisk`, `TestASiteThatLosesLargePacketsInAShortageIsLeftInTime` and `TestARestartedEdgeTellsAValveThatItMayHaveMissedACommand`. Those may be weaknesses that other seeds would show. They were not traced. |
+
+## Confirmations are screened, not appraised
+
+A primary asked what every hand-over and confirmation was worth to a full disk, on the applying core, even with an empty disk. That took as long as applying them.
+Logging them all unasked would break the promise that a repeated commit needs no log. So with room on the disk it now asks only that, which is one lookup, and the later applying finds the position in the cache.
