@@ -59,6 +59,7 @@ type Client struct {
 	reporting bool // callbacks are being made
 
 	queued, queuedBytes int    // of unfinished writes
+	callbacks           int    // how many of those have one; it is not kept with a backlog, which is always slow
 	newest, reported    uint64 // sequence numbers: the last write queued, and the last reported
 	stored              uint64 // the last in the outbox
 	unsaved             []Write
@@ -80,7 +81,7 @@ func New(cfg Config) (*Client, error) {
 		return nil, fmt.Errorf("MaxQueued is %d, and cannot be negative", cfg.MaxQueued)
 	}
 	c := &Client{outbox: cfg.Outbox, maxQueued: cmp.Or(cfg.MaxQueued, defaultMaxQueued), credential: cfg.Credential, privateTags: cfg.PrivateTags}
-	c.steady = steady.New(cmp.Or(cfg.machine, steady.Unslewed()))
+	c.steady = steady.New(cmp.Or(cfg.machine, steady.UnslewedCheaply()))
 	c.timetable = gateway.NewTimetable(c.steady.Start(), nil)
 	if cfg.Outbox != nil {
 		c.maxQueued = cmp.Or(cfg.MaxQueued, defaultMaxStored)

@@ -48,8 +48,17 @@ func (n *connection) takeTicket(frame wire.Frame) {
 	}
 }
 
-// receiveDatagram is the socket's function, and so takes the lock itself.
-func (c *Client) receiveDatagram(datagram []byte) {
+// openDatagrams opens the client's socket.
+func (c *Client) openDatagrams(addr string) (DatagramConn, error) {
+	if t, own := c.datagrams.transport.(*UDPTransport); own && t.Listen == nil {
+		return t.adopt(openSocket(func(datagram []byte) { c.receiveDatagram(datagram, true) }, true))
+	}
+	return c.datagrams.transport.OpenDatagrams(addr, func(datagram []byte) { c.receiveDatagram(datagram, false) })
+}
+
+// receiveDatagram is the socket's function, and so takes the lock itself. If its goroutine is
+// shared with other clients, it leaves callbacks and connections, which may take long, to another.
+func (c *Client) receiveDatagram(datagram []byte, shared bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.cause != nil {
@@ -62,7 +71,11 @@ func (c *Client) receiveDatagram(datagram []byte) {
 	if !c.core.HasFinished() {
 		c.changed.broadcast() // otherwise reporting does it
 	}
-	c.pumpHere(true)
+	if shared && len(c.conns) > 0 {
+		c.kick()
+	} else {
+		c.pumpHere(!shared)
+	}
 }
 
 // sendDatagrams sends each frame in a datagram of its own, and lets go of the lock meanwhile.
@@ -76,7 +89,7 @@ func (c *Client) sendDatagrams(sender *seal.Sender, edge int, frames []byte) {
 	var err error
 	for len(frames) > 0 && err == nil && c.cause == nil {
 		if d.socket == nil {
-			if d.socket, err = d.transport.OpenDatagrams(addr, c.receiveDatagram); err != nil {
+			if d.socket, err = c.openDatagrams(addr); err != nil {
 				break
 			}
 		}

@@ -200,12 +200,14 @@ func (c *Client) count(k *call) {
 	c.newest++
 	k.seq = c.newest
 	c.queued++
+	c.callbacks += int(wire.Flag(k.done != nil, 1))
 	k.size = k.write.Size()
 	c.queuedBytes += k.size
 }
 
 func (c *Client) uncount(k *call) {
 	c.queued--
+	c.callbacks -= int(wire.Flag(k.done != nil, 1))
 	c.queuedBytes -= k.size
 	if c.backlog != nil {
 		c.backlog.held -= k.size

@@ -42,7 +42,7 @@ func (c *Client) pumpHere(mayCallBack bool) {
 // pump does what the core asks until it asks nothing.
 func (c *Client) pump(mayBlock, mayCallBack bool) {
 	for !c.stopped {
-		if !mayBlock && c.slow() || !mayCallBack && c.core.HasFinished() {
+		if !mayBlock && c.slow() || !mayCallBack && c.callbacks > 0 && c.core.HasFinished() {
 			c.pumping = false
 			c.kick()
 			return

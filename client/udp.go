@@ -53,11 +53,13 @@ type PacketConn interface {
 
 // OpenDatagrams implements [DatagramTransport].
 func (t *UDPTransport) OpenDatagrams(addr string, receive func(datagram []byte)) (DatagramConn, error) {
-	listen := t.Listen
-	if listen == nil {
-		listen = openSocket
+	if t.Listen == nil {
+		return t.adopt(openSocket(receive, false))
 	}
-	socket, err := listen(addr, receive)
+	return t.adopt(t.Listen(addr, receive))
+}
+
+func (t *UDPTransport) adopt(socket PacketConn, err error) (DatagramConn, error) {
 	if err != nil {
 		return nil, err
 	}

@@ -22,9 +22,9 @@ type pollSet struct {
 	stop   func()
 }
 
-// One goroutine serves a set, at about 3 µs a datagram, so a process has one for every
+// One goroutine serves a set, at about 10 µs a datagram, so a process has one for every
 // processorsPerSet processors.
-const processorsPerSet = 8
+const processorsPerSet = 4
 
 var (
 	pollSets = make([]pollSet, max(1, runtime.GOMAXPROCS(0)/processorsPerSet))
@@ -37,7 +37,8 @@ type polledSocket struct {
 	receive func(datagram []byte)
 }
 
-func openSocket(_ string, receive func(datagram []byte)) (PacketConn, error) {
+// openSocket is told whether receive is prompt: it never waits, and calls nothing of the program's.
+func openSocket(receive func(datagram []byte), prompt bool) (PacketConn, error) {
 	conn, err := net.ListenUDP("udp", nil)
 	if err != nil {
 		return nil, err
@@ -46,13 +47,13 @@ func openSocket(_ string, receive func(datagram []byte)) (PacketConn, error) {
 	if s.Socket, err = descriptor.Take(conn); err != nil {
 		return nil, err
 	}
-	if err := s.watch(); err != nil {
+	if err := s.watch(prompt); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
 }
 
-func (s *polledSocket) watch() error {
+func (s *polledSocket) watch(prompt bool) error {
 	s.set.Lock()
 	defer s.set.Unlock()
 	if s.set.poller == nil {
@@ -60,14 +61,21 @@ func (s *polledSocket) watch() error {
 		if err != nil {
 			return err
 		}
-		// Each socket that has input gets a goroutine, since a client's callbacks may take long.
-		if s.set.stop, err = poller.Await(func(e descriptor.Event[func()]) { go e.Owner() }); err != nil {
+		if s.set.stop, err = poller.Await(func(e descriptor.Event[func()]) { e.Owner() }); err != nil {
 			poller.Close()
 			return err
 		}
 		s.set.poller = poller
 	}
-	return s.set.poller.Watch(s.Socket, unix.EPOLLIN|unix.EPOLLET, s.drain)
+	if prompt { // it is reported again if more than one datagram has come
+		return s.set.poller.Watch(s.Socket, unix.EPOLLIN, func() { s.receiveOne() })
+	}
+	return s.set.poller.Watch(s.Socket, unix.EPOLLIN|unix.EPOLLET, func() {
+		go func() {
+			for s.receiveOne() {
+			}
+		}()
+	})
 }
 
 func (s *polledSocket) Close() error {
@@ -83,11 +91,13 @@ func (s *polledSocket) Close() error {
 
 var datagramBuffers = sync.Pool{New: func() any { return new([seal.MaxDatagram]byte) }}
 
-// drain reads until the socket is empty.
-func (s *polledSocket) drain() {
+// receiveOne reports whether there was a datagram.
+func (s *polledSocket) receiveOne() bool {
 	buf := datagramBuffers.Get().(*[seal.MaxDatagram]byte)
 	defer datagramBuffers.Put(buf)
-	for size, err := s.Receive(buf[:]); err == nil; size, err = s.Receive(buf[:]) {
+	size, err := s.Receive(buf[:])
+	if err == nil {
 		s.receive(buf[:size])
 	}
+	return err == nil
 }

@@ -13,7 +13,7 @@ import (
 // readPause follows a read that fails although the socket is open.
 const readPause = 10 * time.Millisecond
 
-func openSocket(_ string, receive func(datagram []byte)) (PacketConn, error) {
+func openSocket(receive func(datagram []byte), _ bool) (PacketConn, error) {
 	socket, err := net.ListenUDP("udp", nil)
 	if err != nil {
 		return nil, err
