@@ -22,7 +22,7 @@ const (
 	sampleEvery = 50 * time.Millisecond
 	// Few processors are too few if they are in use for over fullShare of so many samples. That is longer than a small heap takes to collect.
 	fullShare, samples = 0.85, 5
-	// So they are if they have no rest in two samples, or if a sample is over lateAfter late.
+	// So they are if they have no rest in two samples, or if two in a row have waited over lateAfter to run.
 	restlessShare = 0.97
 	lateAfter     = 15 * time.Millisecond
 	// They are tried when the load would take at most trialShare of them. It then falls by about a third.
@@ -82,10 +82,13 @@ func Follow(ctx context.Context, few int) {
 		case <-raised:
 			g.raise(watch.Elapsed())
 		case <-timer.C:
+			runtime.Gosched() // a timer's goroutine goes ahead of the queue
 			now := watch.Elapsed()
 			metrics.Read(scanned)
-			unfit := now-due > lateAfter || scanned[0].Value.Uint64() > uint64(few)*maxScanned
-			g.sample(reading{now, processorTime(), hurried.Swap(false)}, unfit)
+			g.sample(reading{
+				at: now, spent: processorTime(), hurried: hurried.Swap(false),
+				late: now-due > lateAfter, large: scanned[0].Value.Uint64() > uint64(few)*maxScanned,
+			})
 		}
 		// A change stops the world, after any collection that is under way.
 		if g.isFew && !wasFew {
@@ -106,10 +109,12 @@ type governor struct {
 	pause     time.Duration // before the next trial
 }
 
-// A reading is the processor time that had been spent by some time, and whether Hurry was called since the last.
+// A reading is the processor time that had been spent by some time.
 type reading struct {
 	at, spent time.Duration
-	hurried   bool
+	hurried   bool // since the last
+	late      bool
+	large     bool // the heap is
 }
 
 func (g *governor) raise(now time.Duration) {
@@ -122,11 +127,11 @@ func (g *governor) raise(now time.Duration) {
 	g.isFew, g.changedAt, g.pause = false, now, min(max(2*g.pause, leastPause), longestPause)
 }
 
-// sample is told whether few processors are unfit whatever the load.
-func (g *governor) sample(r reading, unfit bool) {
+func (g *governor) sample(r reading) {
 	copy(g.readings[1:], g.readings[:])
 	g.readings[0] = r
 	share, since := g.share(samples), r.at-g.changedAt
+	unfit := r.large || r.late && g.readings[1].late
 	if r.hurried {
 		share *= hurriedWeight
 	}

@@ -26,7 +26,7 @@ func (p *process) run(length time.Duration, onOne, onAll float64) float64 {
 			load, few = min(onOne, 1), few+sampleEvery
 		}
 		p.now, p.spent = p.now+sampleEvery, p.spent+time.Duration(load*float64(sampleEvery))
-		p.sample(reading{p.now, p.spent, p.hurried}, false)
+		p.sample(reading{at: p.now, spent: p.spent, hurried: p.hurried})
 	}
 	return float64(few) / float64(length)
 }
@@ -54,9 +54,16 @@ func TestClientsThatWaitGetAllProcessorsAtHalfTheLoad(t *testing.T) {
 
 func TestAShortageBringsAllProcessorsForAWhile(t *testing.T) {
 	for name, shortage := range map[string]func(*process){
-		"work waits":       func(p *process) { p.raise(p.now) },
-		"a sample is late": func(p *process) { p.sample(reading{at: p.now, spent: p.spent}, true) },
-		"the load grows":   func(p *process) { p.run(2*sampleEvery, 3, 3) },
+		"work waits":        func(p *process) { p.raise(p.now) },
+		"the heap is large": func(p *process) { p.sample(reading{at: p.now, spent: p.spent, large: true}) },
+		"two samples are late": func(p *process) {
+			late := reading{at: p.now, spent: p.spent, late: true}
+			if p.sample(late); !p.isFew {
+				t.Error("one pause of the machine has cost it its trial")
+			}
+			p.sample(late)
+		},
+		"the load grows": func(p *process) { p.run(2*sampleEvery, 3, 3) },
 	} {
 		p := process{governor: governor{few: 1}}
 		p.run(time.Minute, 0.1, 0.2)

@@ -3,6 +3,8 @@ package datagramdoor
 import (
 	"sync/atomic"
 	"time"
+
+	"corvale.example/harrowgate/internal/base/procs"
 )
 
 // dropMemory is how long the door counts as dropping after a drop. It is about
@@ -34,6 +36,7 @@ func (d *drops) inspect(s *socket) uint32 {
 	dropped, crowded := s.pressure()
 	if crowded {
 		d.crowded.Store(true)
+		procs.Raise()
 	}
 	return dropped
 }

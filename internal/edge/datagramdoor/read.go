@@ -23,7 +23,9 @@ const (
 	overworked = time.Millisecond
 	shift      = 250 * time.Millisecond
 	// The shifts end when all readers together have worked for less than lightShift of one.
-	lightShift       = shift / 4
+	lightShift = shift / 4
+	// Readers that wait in system calls would hold up a lone processor. So once there is only one, the shift ends after notice.
+	notice           = 5 * time.Millisecond
 	intakesPerSocket = 4
 	intakesPerLock   = 8
 )
@@ -46,7 +48,7 @@ func (d *Door) read(ctx context.Context) {
 		if team == nil {
 			team = d.newTeam()
 		}
-		for worked := shift; worked >= lightShift && ctx.Err() == nil; {
+		for worked := shift; worked >= lightShift && runtime.GOMAXPROCS(0) > 1 && ctx.Err() == nil; {
 			worked = team.work(ctx)
 		}
 		alone.behind = 0
@@ -75,12 +77,17 @@ func (d *Door) newTeam() *team {
 // work does one shift, and returns for how long the readers have worked in all.
 func (t *team) work(ctx context.Context) time.Duration {
 	var running sync.WaitGroup
-	var worked atomic.Int64
+	var worked, end atomic.Int64
+	end.Store(int64(shift))
 	watch := steady.NewStopwatch()
+	left := func() time.Duration { return time.Duration(end.Load()) - watch.Elapsed() }
 	for _, r := range t.readers {
 		running.Go(func() {
-			for r.worked = 0; ctx.Err() == nil && shift-watch.Elapsed() >= time.Millisecond; {
-				r.turn(max(0, int((shift - watch.Elapsed()).Milliseconds())))
+			for r.worked = 0; ctx.Err() == nil && left() >= time.Millisecond; {
+				r.turn(int(min(max(left(), 0), notice).Milliseconds()))
+				if left() > notice && runtime.GOMAXPROCS(0) == 1 {
+					end.CompareAndSwap(int64(shift), int64(watch.Elapsed()+notice))
+				}
 			}
 			worked.Add(int64(r.worked))
 			t.opened <- nil

@@ -11,6 +11,8 @@ const (
 	behindAfter = 4 * time.Millisecond
 	// behindFor is how long the edge then counts as behind. It bridges the door's turns.
 	behindFor = 20 * time.Millisecond
+	// After raiseAfter the edge needs more processors. One clears a shorter backlog, such as a pause of the machine leaves.
+	raiseAfter = 20 * time.Millisecond
 )
 
 // A Lag follows whether one door's reader keeps up.
@@ -27,8 +29,9 @@ func (l *Lag) Turn(began time.Time, drained bool) {
 	case l.since.IsZero():
 		l.since = began
 	case began.Sub(l.since) >= behindAfter:
-		procs.Raise()
-		l.markBehind()
+		if l.markBehind(); began.Sub(l.since) >= raiseAfter {
+			procs.Raise()
+		}
 	}
 }
 
