@@ -17,9 +17,9 @@ func (m *counted) Now() (running, wall time.Duration) { m.readings++; return m.r
 func (m *counted) Uptime() (time.Duration, Boot, bool) { return m.running, Boot{}, true }
 
 func TestSparedReadingsAreCloseAndNeverGoBack(t *testing.T) {
-	for _, percent := range []time.Duration{90, 100, 110} {
+	for _, percent := range []int64{90, 100, 110} {
 		exact, random := new(counted), rand.New(rand.NewPCG(1, 2))
-		m := &spared{exact: exact, slewed: func() time.Duration { return exact.running * percent / 100 }}
+		m := &spared{exact: exact, slewed: func() time.Duration { return time.Duration(int64(exact.running) * percent / 100) }}
 		var last time.Duration
 		for i := range 10_000 {
 			exact.running += time.Duration(random.Int64N(int64(sparedFor / 4)))
