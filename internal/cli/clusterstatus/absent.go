@@ -60,9 +60,13 @@ func describeAway(r admin.Replica) string {
 	return ""
 }
 
-// setAsideWarnings tells of what replicas have found since a cold start that went without them.
-func setAsideWarnings(s Report) (warnings []string) {
+// returnWarnings tells of what replicas have found when they came back.
+func returnWarnings(s Report) (warnings []string) {
 	for _, r := range s.Replicas {
+		if r.Counters.MemoryPutBack > 0 {
+			warnings = append(warnings, fmt.Sprintf("%s was put back to a snapshot with its memory, which can lose acknowledged writes if no peer notices; "+
+				"restore only the disks of replicas' machines", s.ReplicaName(r.Index)))
+		}
 		if r.SetAside > 0 {
 			warnings = append(warnings, fmt.Sprintf("%s gave up %d log entries that the cluster had started without, and saved them as data/given-up-*; "+
 				"none was acknowledged, unless more disks were old copies than the start assumed", s.ReplicaName(r.Index), r.SetAside))

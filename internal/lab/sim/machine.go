@@ -378,6 +378,9 @@ func (m *machine) tally() {
 		return
 	}
 	w, s := m.w, m.node.Status()
+	if s.Forgotten > 0 {
+		w.failf("replica %d took its memory to have been put back, which no fault does", m.index)
+	}
 	w.count("view opened", s.ViewsOpened)
 	w.count("cold start", s.ColdStarts)
 	w.count("candidacy lost", s.CandidaciesLost)

@@ -103,6 +103,7 @@ func marginMetrics(s Status) (metrics []telemetry.Metric) {
 	}
 	return append(metrics,
 		telemetry.Counter("fences_total", "Replicas that it has fenced as the primary.", s.Counters.Fences),
+		telemetry.Counter("memory_put_back_total", "Times that a peer showed it to have been put back to a snapshot with its memory.", s.Counters.MemoryPutBack),
 		telemetry.Counter("late_entries_total", "Requests for entries that were late.", s.Counters.LateEntries),
 		telemetry.Counter("detours_total", "Times that the primary had one backup pass an entry to another.", s.Counters.Detours),
 		telemetry.Counter("outlines_total", "Entries that the backup put together from the edges' copies.", s.Counters.Outlines),

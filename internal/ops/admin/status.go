@@ -242,8 +242,10 @@ type Counters struct {
 	// Outlines are the entries that it put together from edges' copies, and WrongCopies those that then differed from the primary's.
 	Outlines    uint64 `json:"outlines"`
 	WrongCopies uint64 `json:"wrong_copies"`
-	Fences      uint64 `json:"fences"`                // replicas that it has fenced as the primary
-	GaveWay     uint64 `json:"gave_way"`              // times that it began to hand over unasked
-	YieldedMS   uint64 `json:"background_yielded_ms"` // for which its catching up and old reads waited for commits
-	BulkHeldMS  uint64 `json:"bulk_held_ms"`          // always 0, since no write waits for a backup outside the quorum
+	Fences      uint64 `json:"fences"` // replicas that it has fenced as the primary
+	// MemoryPutBack counts the times that a peer showed it to have been put back to a snapshot with its memory.
+	MemoryPutBack uint64 `json:"memory_put_back"`
+	GaveWay       uint64 `json:"gave_way"`              // times that it began to hand over unasked
+	YieldedMS     uint64 `json:"background_yielded_ms"` // for which its catching up and old reads waited for commits
+	BulkHeldMS    uint64 `json:"bulk_held_ms"`          // always 0, since no write waits for a backup outside the quorum
 }

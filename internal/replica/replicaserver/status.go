@@ -56,7 +56,7 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 			Entries: node.Work.Entries, BatchesShed: node.Work.Shed, MessagesDropped: b.dropped.Load(),
 			ReadErrors: b.store.ReadErrors(), Repairs: node.Repairs, Transfers: node.Transfers, KeptCopied: node.Work.KeptCopied,
 			LateEntries: node.Resends, Detours: node.Detours, GaveWay: node.Health.GaveWay,
-			Outlines: node.Outlines, WrongCopies: node.WrongCopies, Fences: node.Fences,
+			Outlines: node.Outlines, WrongCopies: node.WrongCopies, Fences: node.Fences, MemoryPutBack: node.Forgotten,
 			YieldedMS: uint64(node.Health.Yielded.Milliseconds()),
 		},
 	}

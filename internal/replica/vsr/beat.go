@@ -106,7 +106,7 @@ func (r *Replica) beat() {
 		Head: r.offeredHead(), Acked: min(r.ackable(), r.backup.acked), Commit: r.commit, Checkpoint: r.saver.current,
 		Keep: r.meta.Keep, DigestOp: mark.op, Digest: mark.digest, Roster: r.logRoster(),
 		Far: r.backup.far, Stalled: r.diskStalled(), Roomless: r.roomless(), Done: r.done(), Asks: p.asks, Saving: !r.viewSaved(),
-		Proved: !r.member() && r.proved(), Probes: true, Unhindered: !r.hindered() && !r.unsteady(), Doubts: r.paths.doubts(r.now),
+		Proved: !r.member() && r.proved(), Probes: true, Unhindered: !r.hindered() && !r.unsteady(), Doubts: r.paths.doubts(r.now), Promised: p.promise(r.vouched),
 	}
 	if first, _, lacks := r.holeFrom(r.keep()); lacks {
 		m.LacksOld = first <= m.Checkpoint
@@ -167,6 +167,12 @@ func (r *Replica) LedAt(beat uint64) bool {
 
 func (r *Replica) onBeat(from int, m *Beat) {
 	p := &r.peers[from]
+	if known := p.reminder(); p.Probes && m.Probes && m.isBehind(&known) { // version 6 has neither probes nor reminders
+		if !r.live(from) { // or else later beats still come
+			r.host.Send(from, new(known))
+		}
+		return
+	}
 	if m.Boot == p.Boot && m.Seq <= p.Seq || !r.fits(m.Roster.size()) {
 		return
 	}

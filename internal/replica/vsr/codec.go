@@ -143,6 +143,7 @@ var makers = [...]func() Message{
 	12: func() Message { return new(Outline) },
 	13: func() Message { return new(Lacks) },
 	14: func() Message { return new(Probe) },
+	15: func() Message { return new(Reminder) },
 }
 
 func (*Beat) kind() byte         { return 1 }
@@ -159,6 +160,7 @@ func (*FetchedChunk) kind() byte { return 11 }
 func (*Outline) kind() byte      { return 12 }
 func (*Lacks) kind() byte        { return 13 }
 func (*Probe) kind() byte        { return 14 }
+func (*Reminder) kind() byte     { return 15 }
 
 func (m *Beat) fields(c *codec) {
 	number(c, &m.Boot)
@@ -192,6 +194,7 @@ func (m *Beat) fields(c *codec) {
 	if c.version >= 7 {
 		c.flags(&m.Probes, &m.Unhindered)
 		number(c, &m.Doubts)
+		m.Promised.fields(c)
 		c.set(&m.Excused)
 		for i := 0; m.Complaining && i < len(m.Recalled); i++ {
 			number(c, &m.Recalled[i])
@@ -222,6 +225,16 @@ func (m *Vote) fields(c *codec) {
 	if testifies {
 		m.Vouched.fields(c)
 	}
+	if c.version >= 7 {
+		m.Promised.fields(c)
+	}
+}
+
+func (m *Reminder) fields(c *codec) {
+	number(c, &m.Boot)
+	number(c, &m.Seq)
+	number(c, &m.View)
+	m.Promised.fields(c)
 }
 
 func (m *TakeOver) fields(c *codec) { number(c, &m.View) }

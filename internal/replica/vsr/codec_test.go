@@ -56,6 +56,7 @@ func samplesOf7() []Message {
 		&Beat{Boot: 1, Complaining: true, Excused: 6, Recalled: Recalls{2, 3, 4, 5, 6}},
 		&Invite{View: 9, Cold: true, Boots: [MaxReplicas]uint64{2, 3, 4}, Fenced: true, ExcusedIn: 8},
 		&Prepare{View: 2, Entries: []Entry{excusing}},
+		&Beat{Boot: 1, Promised: Stamp{2, 3}}, &Vote{View: 1, Promised: Stamp{2, 3}}, &Reminder{Boot: 1, Seq: 2, View: 3, Promised: Stamp{4, 5}},
 	}
 }
 

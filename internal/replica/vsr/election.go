@@ -235,7 +235,7 @@ func (r *Replica) campaign() {
 	candidate := r.cfg.primaryOf(r.meta.View)
 	vote := &Vote{
 		View: r.meta.View, Boot: r.boot, Candidate: e.invite.Boots[candidate],
-		Whole: r.countsAsWhole() && r.viewSaved(), Head: r.offeredHead(), Roster: r.logRoster(),
+		Whole: r.countsAsWhole() && r.viewSaved(), Head: r.offeredHead(), Roster: r.logRoster(), Promised: r.pulse.promise(r.vouched),
 	}
 	if e.invite.Inquires {
 		vote.Vouched = r.testimony()
@@ -251,6 +251,9 @@ func (r *Replica) onVote(from int, m *Vote) {
 	e := &r.election
 	if r.mode != standing || m.View != r.meta.View || m.Candidate != r.boot || m.Boot != e.invite.Boots[from] {
 		return
+	}
+	if p := &r.peers[from]; m.Boot == p.Boot && m.Promised.Before(p.Promised) {
+		return // it has forgotten what it acknowledged, or has gone on to a later view
 	}
 	e.votes[from] = m
 	r.countVotes()

@@ -77,6 +77,9 @@ type Beat struct {
 	// So are these. See absence.go.
 	Excused  Set     // by the entry at Head
 	Recalled Recalls // only if it is Complaining
+
+	// Promised is the furthest entry that it has acknowledged or committed. See forgetting.go.
+	Promised Stamp
 }
 
 // An Invite asks for votes that make the sender the primary of View. It names
@@ -106,6 +109,8 @@ type Vote struct {
 	Roster    Roster // of its log
 	// Vouched, unless it is zero, says that the replica has never acknowledged or committed a later entry.
 	Vouched Stamp
+	// Promised is as in Beat. It is sent from version 7 on.
+	Promised Stamp
 }
 
 // A TakeOver tells a backup that the primary of View wants it to stand now.

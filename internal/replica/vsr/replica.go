@@ -153,6 +153,8 @@ func (r *Replica) Step(from int, m Message) {
 		return // the next tick judges it
 	case *Beat:
 		r.onBeat(from, m)
+	case *Reminder:
+		r.onReminder(m)
 	case *Invite:
 		r.onInvite(from, m)
 	case *Vote:

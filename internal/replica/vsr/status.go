@@ -26,6 +26,8 @@ type Counts struct {
 	Repairs, Checkpoints                     uint64
 	// Fences are the replicas that it has fenced as the primary.
 	Fences uint64
+	// Forgotten are the runs that it has ended because its memory had been put back.
+	Forgotten uint64
 	// Postponed are the checkpoints that did not begin when they fell due.
 	Postponed uint64
 	// Overruns are the views that it left because an entry had missed its deadline, and Dropped the entries that it gave up for one.

@@ -34,3 +34,17 @@ var fenceBugs = []bug{
 	{"fence: an excused replica counts as a bad disk", election, "&^ e.invite.excused(r.cfg.Replicas)).Len()", ").Len()"},
 	{"fence: a vote goes unsaved beside a fence", unreadable, " && !r.election.invite.Fenced", ""},
 }
+
+const forgetting = "internal/replica/vsr/forgetting.go"
+
+// The simulator cannot copy a node's memory.
+var forgettingBugs = map[bug][]string{
+	{"forgetting: only a beat's number shows a snapshot", forgetting, " || m.Promised.Before(known.Promised))", ")"}: unitTest(
+		"replica/vsr", "TestAMachineThatIsPutBackWithItsMemory"),
+	{"forgetting: the disk stays whole", forgetting, "	r.meta.Whole = false\n", ""}: unitTest(
+		"replica/vsr", "TestAMachineThatIsPutBackWithItsMemory"),
+	{"forgetting: a vote that is behind counts", election, "m.Boot == p.Boot && m.Promised.Before(p.Promised) {", "m.Boot == p.Boot && false {"}: unitTest(
+		"replica/vsr", "TestAVoteCountsForNothing"),
+	{"forgetting: a late beat ends a run", forgetting, " || !r.pulse.last.isBehind(m) {", " {"}: unitTest(
+		"replica/vsr", "TestALateBeatEndsNoRun"),
+}
