@@ -111,7 +111,7 @@ func (r *Replica) replay(from Op) {
 	// on during the read, and the replica would stay a whole tail behind.
 	through := min(r.applicable(), r.writer.synced)
 	r.run(LaneRead, "replay the log", func() (err error) {
-		entries, err = r.read(from, through, r.cfg.ChunkBytes)
+		entries, err = readThrough(r.disk, from, through, r.cfg.ChunkBytes)
 		return err
 	}, func() {
 		a.reading = false

@@ -35,7 +35,7 @@ type backup struct {
 
 // follow accepts the sender as the primary of a view that is not an old one.
 func (r *Replica) follow(v View) {
-	r.checkUnused(v)
+	r.meta.checkUnused(v)
 	if v > r.meta.View {
 		r.enterView(v)
 	}

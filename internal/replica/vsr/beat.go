@@ -181,8 +181,10 @@ func (r *Replica) onBeat(from int, m *Beat) {
 	if m.Commit > p.committed.Op {
 		p.committed = Stamp{m.Head.View, m.Commit}
 	}
-	r.checkUnused(m.Head.View)
-	r.compareDigest(from, m)
+	r.meta.checkUnused(m.Head.View)
+	if r.digests.compare(&r.cfg, from, m, r.live) {
+		r.stop(ErrDiverged)
+	}
 	r.onAck(from, m.View, m.Boot, m.Acked)
 	if from != r.cfg.primaryOf(m.View) || m.View < r.meta.View {
 		return

@@ -48,7 +48,7 @@ func (r *Replica) catchUp() {
 	case r.transfer.active:
 		r.fetchAhead()
 	case r.backlogged():
-	case waits && r.worksOffStash():
+	case waits && b.lender.worksOffStash(r.now, r.timeout()):
 		r.stashAfter(b.match)
 	case waits && !r.holdsUnproved():
 		b.skipped = false

@@ -30,42 +30,42 @@ type overrun struct {
 	slowAt      time.Duration // when an entry last took longer than usual
 }
 
-// deadline returns that of an entry, on the scale of Header.Clock, or 0.
-func (r *Replica) deadline(s *slot) uint64 {
-	if !s.surveyed && r.cfg.Deadline != nil {
-		s.deadline, s.surveyed = r.cfg.Deadline(&s.Entry), true
+// deadlineOf returns that of an entry, on the scale of Header.Clock, or 0.
+func (c *Config) deadlineOf(s *slot) uint64 {
+	if !s.surveyed && c.Deadline != nil {
+		s.deadline, s.surveyed = c.Deadline(&s.Entry), true
 	}
 	return s.deadline
 }
 
 // past returns how long ago the cluster's clock showed a time.
-func (r *Replica) past(millis uint64) time.Duration {
-	return time.Duration(int64(r.cfg.Clock())-int64(min(millis, uint64(math.MaxInt64/time.Millisecond)))) * time.Millisecond
+func (c *Config) past(millis uint64) time.Duration {
+	return time.Duration(int64(c.Clock())-int64(min(millis, uint64(math.MaxInt64/time.Millisecond)))) * time.Millisecond
 }
 
-func (r *Replica) isOverdue(s *slot) bool { return r.deadline(s) != 0 && r.past(s.deadline) > 0 }
+func (c *Config) isOverdue(s *slot) bool { return c.deadlineOf(s) != 0 && c.past(s.deadline) > 0 }
 
 // Grace returns how long the next entry may take to commit, whatever its deadline. A change of view
 // holds up every writer, so neither a short deadline nor a cluster that is always slow may bring one about.
 // The proposer bounds how late that makes a write, by refusing those that have much less time left.
 func (r *Replica) Grace() time.Duration {
 	if r.now-r.overrun.at < overrunMemory {
-		return max(r.usualGrace(), r.cfg.Suspect+r.overrun.allowed)
+		return max(r.primary.usualGrace(&r.cfg), r.cfg.Suspect+r.overrun.allowed)
 	}
-	return r.usualGrace()
+	return r.primary.usualGrace(&r.cfg)
 }
 
-func (r *Replica) usualGrace() time.Duration {
-	return r.cfg.Suspect + 2*max(r.primary.transit, min(r.primary.quickest, longestTransit))
+func (p *primary) usualGrace(cfg *Config) time.Duration {
+	return cfg.Suspect + 2*max(p.transit, min(p.quickest, longestTransit))
 }
 
-// forgetOverrun ends the allowance for overruns once commits take the usual time again.
-func (r *Replica) forgetOverrun(committed *slot) {
-	switch o := &r.overrun; {
+// forget ends the allowance for overruns once commits take the usual time again.
+func (o *overrun) forget(committed *slot, now, usual time.Duration) {
+	switch {
 	case committed.Kind != KindBatch:
-	case r.now-committed.proposed > r.usualGrace():
-		o.slowAt = r.now
-	case 2*int(committed.Length) > o.size || r.now-o.slowAt >= recoveredAfter:
+	case now-committed.proposed > usual:
+		o.slowAt = now
+	case 2*int(committed.Length) > o.size || now-o.slowAt >= recoveredAfter:
 		o.allowed = 0
 	}
 }
@@ -76,7 +76,7 @@ func (r *Replica) lastTimely(op Op) Op {
 		return op
 	}
 	for next := max(r.commit, r.primary.opening) + 1; next <= op; next++ {
-		if s := r.log.at(next); r.past(s.Clock) > s.grace && r.isOverdue(s) {
+		if s := r.log.at(next); r.cfg.past(s.Clock) > s.grace && r.cfg.isOverdue(s) {
 			return next - 1
 		}
 	}
@@ -104,7 +104,7 @@ func (r *Replica) lastVouchable(op Op) Op {
 		return op // earlier versions send no echoes
 	}
 	for next := max(r.commit, b.acked) + 1; next <= op; next++ {
-		if s := r.log.at(next); s.View == r.meta.View && r.isOverdue(s) {
+		if s := r.log.at(next); s.View == r.meta.View && r.cfg.isOverdue(s) {
 			b.heldAt = heldAt
 			return next - 1
 		}
@@ -124,9 +124,9 @@ func (r *Replica) testimony() Stamp {
 }
 
 // firstDeadline returns the first op after another whose entry has a deadline, or 0.
-func (r *Replica) firstDeadline(after Op) Op {
-	for op := max(after, r.log.base.Op) + 1; op <= r.log.head().Op; op++ {
-		if r.deadline(r.log.at(op)) != 0 {
+func (t *tail) firstDeadline(cfg *Config, after Op) Op {
+	for op := max(after, t.base.Op) + 1; op <= t.head().Op; op++ {
+		if cfg.deadlineOf(t.at(op)) != 0 {
 			return op
 		}
 	}
@@ -179,12 +179,12 @@ func (r *Replica) neverCommitted(e Stamp, own, roster *Roster, votes []*Vote) bo
 // dropUncommitted cuts the log before the first entry that has a deadline and is known not to be committed.
 // The edges send its commands to the next primary, which judges them by its own time.
 func (r *Replica) dropUncommitted(votes []*Vote) {
-	if r.transfer.installing || r.firstDeadline(r.commit) == 0 {
+	if r.transfer.installing || r.log.firstDeadline(&r.cfg, r.commit) == 0 {
 		return
 	}
-	if first := r.firstDeadline(r.mayBeCommitted(votes)); first != 0 {
+	if first := r.log.firstDeadline(&r.cfg, r.mayBeCommitted(votes)); first != 0 {
 		r.counts.Dropped += uint64(r.log.head().Op - first + 1)
-		r.dropped = max(r.dropped, r.log.head().Last)
+		r.log.dropped = max(r.log.dropped, r.log.head().Last)
 		r.cut(first - 1)
 		b := &r.backup
 		b.match, b.acked = min(b.match, first-1), min(b.acked, first-1)
@@ -197,9 +197,9 @@ const mostRetired = 1 << 24
 
 // numbersToRetire returns how many commit numbers the opening of a view must use to end above those of the dropped
 // entries. A copy of the disks may have those entries. If it is restored, no reader's position may lie among them.
-func (r *Replica) numbersToRetire() int {
-	if last := r.log.head().Last; last < r.dropped && r.dropped-last < mostRetired {
-		return int(r.dropped-last) + 1
+func (t *tail) numbersToRetire() int {
+	if last := t.head().Last; last < t.dropped && t.dropped-last < mostRetired {
+		return int(t.dropped-last) + 1
 	}
 	return 0
 }
@@ -224,7 +224,7 @@ func (r *Replica) awaitsWitnesses(undecided uint) bool {
 	if e.wonAt == 0 {
 		e.wonAt = r.now
 	}
-	first := r.firstDeadline(r.commit)
+	first := r.log.firstDeadline(&r.cfg, r.commit)
 	return first != 0 && undecided != 0 && first <= r.mayBeCommitted(e.votes[:]) &&
 		r.now < min(e.wonAt+r.cfg.Suspect, e.deadline)
 }

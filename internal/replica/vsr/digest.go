@@ -28,10 +28,10 @@ func (d *digests) record(marks []mark, every Op) {
 	}
 }
 
-func (r *Replica) compareDigest(from int, b *Beat) {
-	d := &r.digests
+// compare takes in a peer's digest, and reports whether a quorum of the live replicas differs from this one.
+func (d *digests) compare(cfg *Config, from int, b *Beat, live func(int) bool) (diverged bool) {
 	for _, theirs := range [...]mark{d.awaited[from], {b.DigestOp, b.Digest}} {
-		if own := d.own[theirs.op/r.cfg.DigestEvery%digestHistory]; own.op == theirs.op && own.op != 0 {
+		if own := d.own[theirs.op/cfg.DigestEvery%digestHistory]; own.op == theirs.op && own.op != 0 {
 			d.differs[from] = own.digest != theirs.digest
 		}
 	}
@@ -40,11 +40,9 @@ func (r *Replica) compareDigest(from int, b *Beat) {
 	}
 	against := 0
 	for i, differs := range d.differs {
-		if differs && r.live(i) {
+		if differs && live(i) {
 			against++
 		}
 	}
-	if against >= r.cfg.quorum() {
-		r.stop(ErrDiverged)
-	}
+	return against >= cfg.quorum()
 }

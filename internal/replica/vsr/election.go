@@ -175,7 +175,7 @@ func (r *Replica) stand(cold bool) {
 	r.mode = standing
 	r.transfer.abandon()
 	e := &r.election
-	e.invite = &Invite{View: v, Cold: cold, Inquires: r.firstDeadline(r.commit) != 0}
+	e.invite = &Invite{View: v, Cold: cold, Inquires: r.log.firstDeadline(&r.cfg, r.commit) != 0}
 	var absent absence
 	if cold {
 		absent, e.invite.Fenced = r.absence(), r.log.mayHoldFence(r.commit, r.cfg.Lineup)
@@ -202,7 +202,7 @@ func (r *Replica) onInvite(from int, m *Invite) {
 	if from != r.cfg.primaryOf(m.View) || m.Boots[r.cfg.Index] != r.boot || !m.Cold && !r.member() {
 		return
 	}
-	if r.unused() && r.peers[from].Boot != m.Boots[from] {
+	if r.meta.unused() && r.peers[from].Boot != m.Boots[from] {
 		return // only the candidate's beat shows whether this disk is whole: see checkUnused
 	}
 	if m.View > r.meta.View {

@@ -57,11 +57,11 @@ func (r *Replica) enterLineup() bool {
 }
 
 // isInherited reports whether an earlier lineup made an entry. A replica holds such an entry only if it is committed.
-func (r *Replica) isInherited(h *Header) bool { return h.View.Lineup() < r.cfg.Lineup }
+func (c *Config) isInherited(h *Header) bool { return h.View.Lineup() < c.Lineup }
 
 // commitInherited is part of New.
 func (r *Replica) commitInherited() {
-	for r.log.holds(r.commit+1) && r.isInherited(r.log.header(r.commit+1)) {
+	for r.log.holds(r.commit+1) && r.cfg.isInherited(r.log.header(r.commit+1)) {
 		r.commit++
 	}
 	r.backup.match = r.commit
@@ -78,7 +78,7 @@ func (r *Replica) Inherit(entries []Entry) Header {
 		if e.Op <= head.Op {
 			continue
 		}
-		outside := !r.member() && (r.mode == waiting || r.isInherited(&e.Header))
+		outside := !r.member() && (r.mode == waiting || r.cfg.isInherited(&e.Header))
 		if !outside || r.transfer.active || r.backlogged() || e.Op != head.Op+1 || e.Parent != head.Sum {
 			break
 		}
@@ -142,7 +142,7 @@ func (r *Replica) trustFolder() {
 }
 
 // awaitsFork reports whether the replica must not stand, since its log may end before the fork.
-func (r *Replica) awaitsFork() bool { return r.isInherited(r.log.head()) && !r.succession.reached }
+func (r *Replica) awaitsFork() bool { return r.cfg.isInherited(r.log.head()) && !r.succession.reached }
 
 // KeepLog says whether another lineup may still need this replica's log through a fork. Meanwhile it writes
 // no checkpoint, so that log stays fit to be copied, and for a salvage.

@@ -33,25 +33,25 @@ func (r *Replica) lend(peer int, op Op) {
 func (r *Replica) Lends() bool { return r.now < r.saver.olderLent }
 
 // followLoans moves each loan on with its peer, until that has reached the current checkpoint.
-func (r *Replica) followLoans() {
-	for i := range r.cfg.Replicas {
-		if c := &r.retention.lentCopies[i]; r.now >= c.until {
+func (t *retention) followLoans(peers []peer, current Op, now, timeout time.Duration) {
+	for i := range peers {
+		if c := &t.lentCopies[i]; now >= c.until {
 			*c = lentCopy{}
 		}
-		switch l, commit := &r.retention.loans[i], r.peers[i].Commit; {
-		case r.now >= l.until || commit > r.saver.current && !r.peers[i].Far:
+		switch l, commit := &t.loans[i], peers[i].Commit; {
+		case now >= l.until || commit > current && !peers[i].Far:
 			*l = loan{}
 		case commit > l.after:
-			*l = loan{commit, r.now + loanTimeouts*r.timeout()}
+			*l = loan{commit, now + loanTimeouts*timeout}
 		}
 	}
 }
 
-// lentFrom returns the first op that is kept for a peer.
-func (r *Replica) lentFrom() Op {
+// lentFrom returns the first op that is kept for a peer, if the disk can spare the room.
+func (t *retention) lentFrom(spare bool) Op {
 	from := Op(math.MaxUint64)
-	for _, l := range r.retention.loans {
-		if l.after > 0 && r.room.Spare {
+	for _, l := range t.loans {
+		if l.after > 0 && spare {
 			from = min(from, l.after+1)
 		}
 	}
@@ -88,9 +88,8 @@ func (r *Replica) fetchAhead() {
 
 // worksOffStash reports whether such a backup is still storing those entries, and trimming by what they release.
 // If it asked for a checkpoint whenever it lacked room meanwhile, it would fall behind again.
-func (r *Replica) worksOffStash() bool {
-	l := &r.backup.lender
-	return l.chased && r.now < l.stored+freshTimeouts*r.timeout()
+func (l *lender) worksOffStash(now, timeout time.Duration) bool {
+	return l.chased && now < l.stored+freshTimeouts*timeout
 }
 
 // stashAfter fetches the committed entries after an op into memory, as far as there is room.

@@ -52,7 +52,7 @@ func (r *Replica) openView(invite *Invite) {
 	r.mode, r.election = leading, election{}
 	r.primary = primary{opening: opening.Op, roster: r.logRoster(), stamped: r.now, quorate: r.now}
 	r.counts.ViewsOpened++
-	if head := r.log.head(); !r.isInherited(head) {
+	if head := r.log.head(); !r.cfg.isInherited(head) {
 		r.primary.excused = head.Excused
 	}
 	var numbers int
@@ -61,7 +61,7 @@ func (r *Replica) openView(invite *Invite) {
 		if invite.Cold {
 			unsure = r.log.head().Last - r.log.header(r.commit).Last
 		} else {
-			numbers = r.numbersToRetire()
+			numbers = r.log.numbersToRetire()
 		}
 	}
 	if invite.Cold {
@@ -193,7 +193,7 @@ func (r *Replica) advanceCommit() {
 }
 
 func (r *Replica) commitAsPrimary(op Op) {
-	r.forgetOverrun(r.log.at(op))
+	r.overrun.forget(r.log.at(op), r.now, r.primary.usualGrace(&r.cfg))
 	r.commitThrough(op)
 	r.vouched = Stamp{r.meta.View, op}
 	if r.cfg.Committing != nil {

@@ -125,7 +125,7 @@ func (r *Replica) onRepair(from int, f *Fetched) {
 // fillFrom stores the stashed entries that begin a hole.
 func (r *Replica) fillFrom(first Op) {
 	m := &r.repair
-	entries, _ := m.window.take(uint64(first), r.fillLimit())
+	entries, _ := m.window.take(uint64(first), r.room.fillLimit(r.cfg.ChunkBytes))
 	if len(entries) == 0 {
 		return
 	}
@@ -143,7 +143,7 @@ func (r *Replica) fillFrom(first Op) {
 		m.filling, m.fillingBytes, m.fillingEntries = e.Op+1, m.fillingBytes+int64(e.Size()), m.fillingEntries+1
 		r.room.take(int64(e.Size()), 1)
 	}
-	r.run(LaneBulk, "repair the log", func() error { return r.fill(entries, piece) }, func() {
+	r.run(LaneBulk, "repair the log", func() error { return fill(r.disk, entries, piece) }, func() {
 		r.counts.Repairs++
 		m.filling, m.fillingBytes, m.fillingEntries = 0, 0, 0
 		if !m.history {
@@ -158,13 +158,13 @@ func (r *Replica) fillFrom(first Op) {
 }
 
 // fill stores entries about so many bytes at a time, on a lane.
-func (r *Replica) fill(entries []Entry, piece int) error {
+func fill(disk Disk, entries []Entry, piece int) error {
 	for len(entries) > 0 {
 		n := 0
 		for size := 0; n < len(entries) && size <= piece; n++ {
 			size += entries[n].Size()
 		}
-		if err := r.disk.Fill(entries[:n]); err != nil {
+		if err := disk.Fill(entries[:n]); err != nil {
 			return err
 		}
 		entries = entries[n:]

@@ -13,8 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"time"
-
-	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // mode is a replica's part in its current view.
@@ -49,7 +47,6 @@ type Replica struct {
 
 	// vouched is the last entry that this process has acknowledged or committed, in a view whose opening it held.
 	vouched Stamp
-	dropped wire.Commit // the highest number of the entries that it has dropped for a deadline
 	overrun overrun
 
 	succession succession
@@ -97,7 +94,7 @@ func New(cfg Config, host Host, disk Disk, machine Machine, health Health, found
 	r.saver.current, r.saver.previous = found.Checkpoint.Op, found.Checkpoint.Op
 	r.pulse.ticked, r.election.governed = r.now, r.now
 	r.began, r.fencer.counted = r.now, r.now
-	r.postponeRetry()
+	r.retrier.postpone(&r.cfg, r.now)
 	if !r.enterLineup() {
 		return r
 	}
@@ -249,7 +246,7 @@ func (r *Replica) commitThrough(op Op) {
 	r.assert(op <= r.log.head().Op, "only an entry that is held is committed")
 	for ; r.commit < op; r.commit++ {
 		e := &r.log.at(r.commit + 1).Entry
-		if r.isInherited(&e.Header) {
+		if r.cfg.isInherited(&e.Header) {
 			continue // its rosters are of other replicas
 		}
 		r.roster.absorb(e)
@@ -264,7 +261,7 @@ func (r *Replica) logRoster() Roster {
 	roster := r.roster
 	if r.log.lastRoster > r.commit {
 		for op := r.commit + 1; op <= r.log.head().Op; op++ {
-			if e := &r.log.at(op).Entry; !r.isInherited(&e.Header) {
+			if e := &r.log.at(op).Entry; !r.cfg.isInherited(&e.Header) {
 				roster.absorb(e)
 			}
 		}

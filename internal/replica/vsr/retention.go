@@ -35,7 +35,7 @@ func (r *Replica) keep() Op { return max(r.meta.Keep, r.retention.released) }
 func (r *Replica) release() {
 	t := &r.retention
 	r.locateFloor()
-	r.followLoans()
+	t.followLoans(r.peers[:r.cfg.Replicas], r.saver.current, r.now, r.timeout())
 	if r.now >= t.due || r.roomless() {
 		t.due = r.now + 4*r.cfg.Suspect // each change costs a sync
 		r.meta.Keep = r.keep()
@@ -45,7 +45,7 @@ func (r *Replica) release() {
 	}
 	r.examineStub()
 	unneeded := max(min(t.released, r.writer.saved.Keep), t.stub.releasedBefore)
-	if before := min(unneeded, r.saver.previous+1, r.lentFrom()); before > t.trimmed && !t.trimming {
+	if before := min(unneeded, r.saver.previous+1, t.lentFrom(r.room.Spare)); before > t.trimmed && !t.trimming {
 		t.trimming = true
 		r.run(LaneBulk, "trim the log", func() error { return r.disk.Trim(before) },
 			func() { t.trimming, t.trimmed = false, before }, nil)
@@ -73,7 +73,7 @@ func (r *Replica) examineStub() {
 	t.stub.reading = true
 	var entries []Entry
 	r.run(LaneRead, "read the end of the old log", func() (err error) {
-		entries, err = r.read(hole-1, hole-1, 1)
+		entries, err = readThrough(r.disk, hole-1, hole-1, 1)
 		return err
 	}, func() { t.stub.end, t.stub.reading = entries[0].Header, false }, func() { t.stub.reading = false })
 }

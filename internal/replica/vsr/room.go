@@ -113,11 +113,11 @@ func (r *Replica) holdsUpCommits() bool { return r.now-r.room.committed > needed
 func (r *Replica) hasMoreRoom(i int) bool { return !r.peers[i].Roomless || r.health.Roomier(i) }
 
 // fillLimit returns about how many bytes of old entries to store at once.
-func (r *Replica) fillLimit() int {
-	if !r.room.known {
-		return r.cfg.ChunkBytes
+func (m *room) fillLimit(chunk int) int {
+	if !m.known {
+		return chunk
 	}
-	return int(max(1, min(r.room.Left, int64(r.cfg.ChunkBytes))))
+	return int(max(1, min(m.Left, int64(chunk))))
 }
 
 // waitsForRoom reports whether this is a backup that takes no entries for lack of room.

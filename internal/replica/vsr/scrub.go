@@ -49,55 +49,66 @@ func (p *scrubPace) finish(now time.Duration, bytes int) {
 // One read in so many is of a checkpoint, and of the meta record or the end of the log.
 const checkpointTurn, metaTurn = 8, 16
 
+// A scrubRound is what the scrubber needs for one read.
+type scrubRound struct {
+	*scrubber
+	disk  Disk
+	saver *saver
+	size  int // the most to read
+	// run does a read on a lane, as Replica.run does, and now reads the clock afterwards.
+	run func(lane Lane, what string, work func() error, done, missing func())
+	now *time.Duration
+}
+
 func (r *Replica) scrub() {
-	s := &r.scrubber
-	if s.pace.busy || r.now < s.pace.due {
+	if pace := &r.scrubber.pace; pace.busy || r.now < pace.due {
 		return
 	}
+	s := scrubRound{&r.scrubber, r.disk, &r.saver, r.cfg.ChunkBytes, r.run, &r.now}
 	s.pace.began, s.pace.due = r.now, r.now+r.cfg.Scrub
 	s.rounds++
 	switch {
 	case s.rounds%checkpointTurn == 0 && r.saver.current > 0:
-		r.scrubCheckpoint()
+		s.checkpoint()
 	case s.rounds%metaTurn == metaTurn-1:
-		r.scrubMeta()
+		s.meta(func() { r.counts.DamageRepairs++ })
 	case s.rounds%metaTurn == metaTurn/2-1:
-		r.scrubEnd()
+		s.endOfLog(func() { r.writer.resave = true })
 	default:
-		r.scrubLog()
+		s.log(max(min(r.keep(), r.saver.previous+1), 1), min(r.commit, r.writer.synced))
 	}
 }
 
-func (r *Replica) scrubMeta() {
-	r.scrubber.pace.begin(r.cfg.ChunkBytes)
+func (s scrubRound) meta(onMended func()) {
+	s.pace.begin(s.size)
 	var mended bool
-	r.run(LaneRead, "check the meta record", func() (err error) {
-		mended, err = r.disk.MendMeta()
+	s.run(LaneRead, "check the meta record", func() (err error) {
+		mended, err = s.disk.MendMeta()
 		return err
 	}, func() {
-		r.scrubber.pace.finish(r.now, 0)
+		s.pace.finish(*s.now, 0)
 		if mended {
-			r.counts.DamageRepairs++
+			onMended()
 		}
 	}, nil)
 }
 
-func (r *Replica) scrubEnd() {
-	size := r.scrubber.pace.begin(r.cfg.ChunkBytes)
+func (s scrubRound) endOfLog(onUnsound func()) {
+	size := s.pace.begin(s.size)
 	var sound bool
-	r.run(LaneRead, "check the end of the log", func() (err error) {
-		sound, err = r.disk.CheckEnd(size)
+	s.run(LaneRead, "check the end of the log", func() (err error) {
+		sound, err = s.disk.CheckEnd(size)
 		return err
 	}, func() {
-		r.scrubber.pace.finish(r.now, 0)
-		r.writer.resave = r.writer.resave || !sound
+		s.pace.finish(*s.now, 0)
+		if !sound {
+			onUnsound()
+		}
 	}, nil)
 }
 
-// scrubLog leaves what it finds to mendHistory, since a bad entry becomes a hole.
-func (r *Replica) scrubLog() {
-	s := &r.scrubber
-	first, last := max(min(r.keep(), r.saver.previous+1), 1), min(r.commit, r.writer.synced)
+// log reads on between two ops. It leaves what it finds to mendHistory, since a bad entry becomes a hole.
+func (s scrubRound) log(first, last Op) {
 	from := max(s.op, first)
 	if from > min(s.end, last) {
 		from, s.end = first, last
@@ -105,7 +116,7 @@ func (r *Replica) scrubLog() {
 	if from > last {
 		return
 	}
-	size := s.pace.begin(r.cfg.ChunkBytes)
+	size := s.pace.begin(s.size)
 	var entries []Entry
 	done := func() {
 		s.op = from + Op(max(1, len(entries)))
@@ -113,39 +124,38 @@ func (r *Replica) scrubLog() {
 		for i := range entries {
 			bytes += entries[i].Size()
 		}
-		s.pace.finish(r.now, bytes)
+		s.pace.finish(*s.now, bytes)
 	}
-	r.run(LaneRead, "check the log", func() (err error) {
-		entries, err = r.disk.Reread(from, size)
+	s.run(LaneRead, "check the log", func() (err error) {
+		entries, err = s.disk.Reread(from, size)
 		return err
 	}, done, done)
 }
 
-// scrubCheckpoint has a damaged checkpoint replaced as soon as there is a later entry.
-func (r *Replica) scrubCheckpoint() {
-	s := &r.scrubber
-	switch current, older := r.saver.current, r.saver.previous; {
+// checkpoint has a damaged checkpoint replaced as soon as there is a later entry.
+func (s scrubRound) checkpoint() {
+	switch current, older := s.saver.current, s.saver.previous; {
 	case s.offset > 0 && (s.of == current || s.of == older):
 	case s.of == current && older > 0:
 		s.of = older
 	default:
 		s.of, s.offset = current, 0
 	}
-	op, offset, size := s.of, s.offset, s.pace.begin(r.cfg.ChunkBytes)
+	op, offset, size := s.of, s.offset, s.pace.begin(s.size)
 	s.offset = 0
 	var chunk Chunk
-	r.run(LaneRead, "check the checkpoint", func() (err error) {
-		chunk, err = r.disk.CheckpointChunk(op, offset, size)
+	s.run(LaneRead, "check the checkpoint", func() (err error) {
+		chunk, err = s.disk.CheckpointChunk(op, offset, size)
 		return err
 	}, func() {
-		s.pace.finish(r.now, len(chunk.Data))
+		s.pace.finish(*s.now, len(chunk.Data))
 		if end := offset + int64(len(chunk.Data)); end < chunk.Size {
 			s.offset = end
-		} else if op == r.saver.damaged {
-			r.saver.damaged = 0 // the read error has passed
+		} else if op == s.saver.damaged {
+			s.saver.damaged = 0 // the read error has passed
 		}
 	}, func() {
-		s.pace.finish(r.now, 0)
-		r.saver.damaged = max(r.saver.damaged, op)
+		s.pace.finish(*s.now, 0)
+		s.saver.damaged = max(s.saver.damaged, op)
 	})
 }

@@ -14,7 +14,7 @@ func (r *Replica) onFetch(from int, m *Fetch) {
 	reply := func(entries []Entry) {
 		r.host.Send(from, &Fetched{View: r.meta.View, Commit: r.commit, From: m.From, Repair: m.Repair, Entries: entries})
 	}
-	through, bytes := r.commit, r.chunk(m.Bytes)
+	through, bytes := r.commit, r.cfg.chunk(m.Bytes)
 	if r.mode == leading {
 		through = r.log.head().Op
 	}
@@ -33,7 +33,7 @@ func (r *Replica) onFetch(from int, m *Fetch) {
 		var entries []Entry
 		through = min(through, r.commit, r.writer.synced)
 		r.serve(from, func() (err error) {
-			entries, err = r.read(m.From, through, bytes)
+			entries, err = readThrough(r.disk, m.From, through, bytes)
 			return err
 		}, func() { reply(entries) })
 	}
@@ -45,10 +45,10 @@ func (r *Replica) onFetchChunk(from int, m *FetchChunk) {
 	if m.Op == 0 && r.member() && r.refreshing(from) {
 		return // the peer asks again
 	}
-	chunk, copied := r.retention.lentCopies[from].chunk(m.Op, m.Offset, r.chunk(m.Bytes))
+	chunk, copied := r.retention.lentCopies[from].chunk(m.Op, m.Offset, r.cfg.chunk(m.Bytes))
 	r.serve(from, func() (err error) {
 		if !copied {
-			chunk, err = r.disk.CheckpointChunk(m.Op, m.Offset, r.chunk(m.Bytes))
+			chunk, err = r.disk.CheckpointChunk(m.Op, m.Offset, r.cfg.chunk(m.Bytes))
 		}
 		return err
 	}, func() {
@@ -62,11 +62,11 @@ func (r *Replica) onFetchChunk(from int, m *FetchChunk) {
 }
 
 // chunk returns how many bytes to send to a peer that asked for so many, or named no size.
-func (r *Replica) chunk(asked int64) int {
+func (c *Config) chunk(asked int64) int {
 	if asked <= 0 {
-		return r.cfg.ChunkBytes
+		return c.ChunkBytes
 	}
-	return int(min(asked, int64(r.cfg.ChunkBytes)))
+	return int(min(asked, int64(c.ChunkBytes)))
 }
 
 // serve reads the disk for a peer, and replies whether or not it found anything.
@@ -83,9 +83,8 @@ func (r *Replica) serve(to int, read func() error, reply func()) {
 	r.run(LaneRead, "read for a peer", read, done, done)
 }
 
-// read returns about so many bytes of entries from the disk, none of them after through.
-// It runs on a lane.
-func (r *Replica) read(from, through Op, bytes int) ([]Entry, error) {
-	entries, err := r.disk.Read(from, bytes)
+// readThrough returns about so many bytes of entries from a disk, none of them after through.
+func readThrough(disk Disk, from, through Op, bytes int) ([]Entry, error) {
+	entries, err := disk.Read(from, bytes)
 	return entries[:min(Op(len(entries)), through-from+1)], err
 }

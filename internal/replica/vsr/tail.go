@@ -1,6 +1,10 @@
 package vsr
 
-import "time"
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
 
 // A tail is the end of the log, in memory. It holds at least every entry that
 // is not yet both committed and synced.
@@ -8,7 +12,8 @@ type tail struct {
 	base       Header // the entry before the first slot
 	baseEnd    int64
 	slots      []slot
-	lastRoster Op // no later entry is a roster
+	lastRoster Op          // no later entry is a roster
+	dropped    wire.Commit // the highest number of the entries that have been dropped for a deadline
 }
 
 type slot struct {
@@ -16,7 +21,7 @@ type slot struct {
 	tag any
 	end int64 // running total of bytes, this entry included
 
-	deadline uint64 // once surveyed: see Replica.deadline
+	deadline uint64 // once surveyed: see Config.deadlineOf
 	surveyed bool
 
 	// What the primary did with an entry of its own.

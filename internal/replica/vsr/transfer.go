@@ -257,7 +257,7 @@ func (r *Replica) moveTo(at Header, loaded Loaded) {
 	}
 	r.commitThrough(r.backup.match)
 	r.truncate(r.commit)
-	r.log = tail{base: at}
+	r.log = tail{base: at, dropped: r.log.dropped}
 	r.commit, r.backup.match, r.backup.wants = at.Op, at.Op, 0
 	r.roster.merge(&t.roster)
 	if t.roster == (Roster{}) {

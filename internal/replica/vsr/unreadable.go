@@ -63,16 +63,18 @@ func (r *Replica) OthersHoldTheLog() bool {
 	return r.count(func(i int) bool { return r.canBeReliedOn(i) && r.peers[i].Member }) >= r.cfg.quorum()
 }
 
-func (r *Replica) postponeRetry() { r.retrier = retrier{due: r.now + retryEvery*r.cfg.Suspect} }
+func (t *retrier) postpone(cfg *Config, now time.Duration) {
+	*t = retrier{due: now + retryEvery*cfg.Suspect}
+}
 
 func (r *Replica) retryUnreadable() {
 	if r.retrier.busy || r.now < r.retrier.due {
 		return
 	}
-	r.postponeRetry()
+	r.retrier.postpone(&r.cfg, r.now)
 	// If the others can do without this disk, a sector that reads only now and then must not end one run after another.
 	if r.disk.Unreadable() && (!r.disk.Provisional() || r.keepsUnreadable()) {
 		r.retrier.busy = true
-		r.run(LaneBulk, "try the unreadable files again", r.disk.Retry, r.postponeRetry, nil)
+		r.run(LaneBulk, "try the unreadable files again", r.disk.Retry, func() { r.retrier.postpone(&r.cfg, r.now) }, nil)
 	}
 }

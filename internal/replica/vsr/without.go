@@ -108,13 +108,13 @@ func (r *Replica) behindColdStart(primary *Beat) bool {
 }
 
 // unused reports whether the disk is as it was formatted: it has yet to enter a view.
-func (r *Replica) unused() bool { return r.meta.View == 0 || r.meta.Unused }
+func (m *Meta) unused() bool { return m.View == 0 || m.Unused }
 
 // checkUnused stops counting an unused disk as whole once a later view has opened without it.
 // It may be a copy of the first folder, in the place of a disk that held entries.
-func (r *Replica) checkUnused(opened View) {
-	if r.unused() && opened > r.meta.View {
-		r.meta.Whole = false
+func (m *Meta) checkUnused(opened View) {
+	if m.unused() && opened > m.View {
+		m.Whole = false
 	}
 }
 

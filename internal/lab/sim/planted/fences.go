@@ -23,7 +23,7 @@ var fenceBugs = []bug{
 	{"fence: a fence that one log has voids a quorum's votes", election, "if v != nil && !r.log.head().Stamp().Before(v.Head) {", "if v != nil {"},
 	{"fence: an excuse outlasts the readmission", primary, "p.acked[from], p.excused = 0, p.excused&^(1<<from)", "p.acked[from] = 0"},
 	{"fence: an operator's start keeps an excuse", primary, "r.primary.excused = invite.excused(r.cfg.Replicas)", "r.primary.excused &= invite.leftOut(r.cfg.Replicas)"},
-	{"fence: a new lineup keeps the old one's excuses", primary, "!r.isInherited(head) {", "head != nil {"},
+	{"fence: a new lineup keeps the old one's excuses", primary, "!r.cfg.isInherited(head) {", "head != nil {"},
 	{"fence: a new lineup starts on the old one's excuse", absence, "if head.View.Lineup() < r.cfg.Lineup {", "if false {"},
 	{"fence: a cold vote recalls nobody", absence, "if m.Cold && boot != 0 {", "if false && boot != 0 {"},
 	{"fence: recalls are not read from the disk", "internal/replica/store/meta.go", "recalled[i] = vsr.View(le.Uint64(b[88+8*i:]))", "recalled[i] = 0"},

@@ -13,7 +13,7 @@ var forkBugs = []bug{
 	{"fork: the new lineup keeps a quorum of two", "internal/replica/vsr/config.go", "return c.Replicas/2 + 1 }", "if c.Lineup > 0 { return 2 }; return c.Replicas/2 + 1 }"},
 	{"fork: the old replicas retire before the new have committed", forkNode, "a.op > a.lineups.Fork.Op", "a.op >= a.lineups.Fork.Op"},
 	{"fork: the old lineup answers what it logs afterwards", "internal/replica/machine.go", "if e.View.Lineup() < m.broker.Lineups().Current.Number {", "if false {"},
-	{"fork: the old rosters count", succession, "return h.View.Lineup() < r.cfg.Lineup }", "return false }"},
+	{"fork: the old rosters count", succession, "return h.View.Lineup() < c.Lineup }", "return false }"},
 	{"fork: the old primary answers barriers meanwhile", "internal/replica/barrier.go", "!t.forking.proposed && len(", "len("},
 	{"fork: an edge turns to replicas that do not serve", "internal/edge/uplink/lineups.go", "err != nil || !m.Serving {", "err != nil {"},
 }

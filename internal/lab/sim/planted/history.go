@@ -6,7 +6,7 @@ const putBack, lineage, withheld = "internal/replica/putback.go", "internal/repl
 
 var historyBugs = []bug{
 	{"history: old entries wait for room that nobody has", vsrDir + "room.go", "primary != nil && r.hasMoreRoom(r.cfg.primaryOf(r.meta.View))", "(primary == nil || primary.Boot != 0)"},
-	{"history: the scrub reads the cache", vsrDir + "scrub.go", "r.disk.Reread(", "r.disk.Read("},
+	{"history: the scrub reads the cache", vsrDir + "scrub.go", "s.disk.Reread(", "s.disk.Read("},
 	{"history: the scrub leaves the checkpoint out", vsrDir + "scrub.go", "s.rounds%checkpointTurn == 0", "false"},
 	{"history: first folders begin with number 1", "internal/replica/term.go", "			n.beginNumbers()\n", ""},
 	{"history: a skip depends on the copy", "internal/replica/history.go", "numbersPerMilli, dated)", "numbersPerMilli, 0)"},
@@ -26,11 +26,11 @@ var historyBugs = []bug{
 	{"history: a backup without room never learns of a release", vsrDir + "catchup.go", "		r.seekRoom()\n", ""},
 	{"history: a backup outgrows its budget", vsrDir + "room.go", "r.room.known && r.room.Left <= 0 || ", ""},
 	{"history: a backup fills its file system", vsrDir + "room.go", "bytes <= m.Space", "bytes >= 0"},
-	{"history: a replica trims by a peer's floor", vsrDir + "beat.go", "	r.compareDigest(from, m)\n", "	r.retention.released = max(r.retention.released, m.Keep)\n	r.compareDigest(from, m)\n"},
+	{"history: a replica trims by a peer's floor", vsrDir + "beat.go", "	if r.digests.compare(", "	r.retention.released = max(r.retention.released, m.Keep)\n	if r.digests.compare("},
 	{"history: a stored floor is trusted", vsrDir + "retention.go", "t.checked, r.meta.Keep = true, t.released", "t.checked = true"},
 	{"history: any checkpoint is installed", vsrDir + "transfer.go", "at.View < own.View || at.Last < own.Last || !loaded.MayFollow(own.Last)", "own == nil"},
 	{"history: a cold start uses a lost history's views", vsrDir + "election.go", "cold && r.cfg.ColdView != nil", "false"},
-	{"history: a first folder is always whole", vsrDir + "without.go", "r.unused() && opened > r.meta.View", "false"},
+	{"history: a first folder is always whole", vsrDir + "without.go", "m.unused() && opened > m.View", "false"},
 	{"history: a stale segment is indexed", storeChain, "err := s.mergeBackwards(before, checkpoint)", "_, err := s.mergeForwards(before, 0)"},
 	{"a gateway waits for a restored session to fill its gap", "internal/gateway/receive.go", "return m.Next <= c.state.Done &&", "return false &&"},
 }
