@@ -5,7 +5,7 @@
 A cold start needs every replica's vote, and a vote needs a sync. A replica with read errors may not write until its peers hold the whole log, and they [may need a primary for that](bugs/read-errors-now-wait-too-long.md).
 So one bad sector could stop a group for good. A vote without a sync ends that.
 
-**Fences** are designed, and not built. They let a cold start go without replicas that the group had already given up on, and they need a sync before a cold vote:
+**Fences** were then designed, and [built later](fences.md). They let a cold start go without replicas that the group had already given up on, and they need a sync before a cold vote:
 
 1. **Fence.** The primary logs a roster that names no run of a silent replica, and ignores its acknowledgements. A quorum must remain.
 2. **Excuse.** Once that entry is committed, every later entry marks the replica as excused.
