@@ -13,6 +13,28 @@ type peer struct {
 	serving   int // reads running for it
 }
 
+// A peerTable has each other replica at its index.
+type peerTable [MaxReplicas]peer
+
+// highestView returns the highest of a replica's own view and those that it has heard of.
+func (t *peerTable) highestView(own View) View {
+	for i := range t {
+		own = max(own, t[i].View)
+	}
+	return own
+}
+
+// knownCommit returns the highest op that is known to be committed, here or in a log that reaches a view.
+// A longer log that ends in an earlier view is of a history that an earlier cold start abandoned.
+func (t *peerTable) knownCommit(known Op, view View) Op {
+	for i := range t {
+		if c := t[i].committed; c.View >= view {
+			known = max(known, c.Op)
+		}
+	}
+	return known
+}
+
 // pulse times this replica's own beats.
 type pulse struct {
 	last   Beat
@@ -129,7 +151,7 @@ func (r *Replica) beat() {
 			m.Hears |= 1 << i
 		}
 	}
-	r.stampTimes(m)
+	r.tempo().stamp(m, r.now)
 	p.last, p.sent, p.due, p.asks = *m, r.now, r.now+r.cfg.Heartbeat, false
 	r.broadcast(m)
 	if r.mode == standing {
@@ -177,7 +199,7 @@ func (r *Replica) onBeat(from int, m *Beat) {
 		return
 	}
 	p.Beat, p.heard, p.up = *m, r.now, true
-	r.timeTrip(from, m)
+	p.timeTrip(m.Echoes[r.cfg.Index], r.now)
 	if m.Commit > p.committed.Op {
 		p.committed = Stamp{m.Head.View, m.Commit}
 	}

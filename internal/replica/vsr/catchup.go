@@ -29,7 +29,7 @@ func (r *Replica) catchUp() {
 	lacks := int64(b.commit-min(b.commit, b.match)) * r.entryBytes
 	// Far behind, it only fetches. New entries would queue on its link until it fetched them too.
 	// Fetching trails by a round trip, and it takes another for new entries to come again.
-	late := r.health.Lateness(b.match, 2*r.trip(r.cfg.primaryOf(r.meta.View)))
+	late := r.health.Lateness(b.match, 2*r.peers[r.cfg.primaryOf(r.meta.View)].distance(&r.cfg))
 	behind := max(float64(lacks)/float64(r.cfg.PipelineBytes), late)
 	waits, through := r.waitsForRoom(), b.head
 	if waits {

@@ -86,7 +86,7 @@ func (r *Replica) lastTimely(op Op) Op {
 // overran has a primary stand again, to be rid of the entry after its commit point.
 func (r *Replica) overran() {
 	took, allowed := r.age(r.commit+1), time.Duration(0)
-	if r.counts.Overruns > 0 && r.now-r.overrun.at < took+4*r.timeout()+r.voteTime(false)+r.primary.quickest {
+	if r.counts.Overruns > 0 && r.now-r.overrun.at < took+4*r.timeout()+r.tempo().voteTime(false)+r.primary.quickest {
 		// It may be that every such entry will take as long. Or these were two stalls, so the allowance grows by steps.
 		allowed = 2 * min(took, max(longestTransit, r.overrun.allowed))
 	}

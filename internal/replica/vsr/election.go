@@ -99,7 +99,7 @@ func (r *Replica) considerStanding() {
 	}
 	// Members take their turns among members. One that also waited for the replicas that have yet
 	// to rejoin would always come after a member with an older log, which cannot win.
-	if r.now >= e.agreedAt+time.Duration(r.rank(!warm))*(r.timeout()/3+r.quorumTrip()) {
+	if r.now >= e.agreedAt+time.Duration(r.rank(!warm))*(r.timeout()/3+r.tempo().quorumTrip()) {
 		r.stand(cold)
 	}
 }
@@ -131,7 +131,7 @@ func (r *Replica) hasPrimary() bool {
 // stand, then the able, then by newest log, and then as precedes has it.
 func (r *Replica) rank(cold bool) (rank int) {
 	n, head, able := r.cfg.Replicas, r.log.head().Stamp(), r.able()
-	last := r.cfg.primaryOf(r.highestView())
+	last := r.cfg.primaryOf(r.peers.highestView(r.meta.View))
 	if !able {
 		rank = n
 	}
@@ -154,17 +154,9 @@ func (r *Replica) precedes(a, b, last int) bool {
 	return cmp.Or(r.health.Place(a)-r.health.Place(b), (a+n-1-last)%n-(b+n-1-last)%n) < 0
 }
 
-func (r *Replica) highestView() View {
-	v := r.meta.View
-	for i := range r.peers {
-		v = max(v, r.peers[i].View)
-	}
-	return v
-}
-
 // stand begins this replica's next view, above any that it has heard of.
 func (r *Replica) stand(cold bool) {
-	v := r.highestView() + 1
+	v := r.peers.highestView(r.meta.View) + 1
 	if cold && r.cfg.ColdView != nil {
 		v = max(v, r.cfg.Lineup.FirstView()+r.cfg.ColdView())
 	}
@@ -324,13 +316,13 @@ func (r *Replica) watchCandidacy() {
 		return r.isLiveMember(i) && r.peers[i].Able && r.log.head().Stamp().Before(r.peers[i].Head)
 	}
 	if r.outreached() || r.count(newer) > 0 {
-		e.deadline = min(e.deadline, r.now+r.timeout()+r.quorumTrip()) // a better candidate waits for this one
+		e.deadline = min(e.deadline, r.now+r.timeout()+r.tempo().quorumTrip()) // a better candidate waits for this one
 	}
 	saving := func(i int) bool { return r.live(i) && r.peers[i].Saving && r.peers[i].View == r.meta.View }
 	if !r.viewSaved() || r.count(saving) > 0 {
 		e.saving = r.now
 	}
-	if r.now >= max(e.deadline, min(e.deadline+r.voteTime(e.invite.Cold), e.saving+r.timeout()+r.quorumTrip())) {
+	if r.now >= max(e.deadline, min(e.deadline+r.tempo().voteTime(e.invite.Cold), e.saving+r.timeout()+r.tempo().quorumTrip())) {
 		r.withdraw()
 	}
 }

@@ -119,7 +119,7 @@ func (r *Replica) watchFences() {
 // waitsBehindFence reports whether a primary can commit nothing, and only a cold start would let a fenced replica that is back help.
 // Its readmission needs all of the old quorum, of which one may have a full disk, or the whole log to copy.
 func (r *Replica) waitsBehindFence() bool {
-	if !r.log.header(r.commit).Fenced && !r.log.head().Fenced || r.age(r.commit+1) < r.cfg.FenceAfter+r.commitTime() || !r.HasApplied() {
+	if !r.log.header(r.commit).Fenced && !r.log.head().Fenced || r.age(r.commit+1) < r.cfg.FenceAfter+r.tempo().commitTime() || !r.HasApplied() {
 		return false
 	}
 	absent := r.absence().all

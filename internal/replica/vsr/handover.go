@@ -49,7 +49,7 @@ func (r *Replica) StepBack() { r.asideUntil = 0 }
 // In a hurry it does so at once if its entries already take longer than an election, whoever may win that.
 func (r *Replica) GiveWay(to int, hurry bool) error {
 	err := r.chooseHeir(to, true)
-	if err == nil && hurry && r.mode == leading && r.age(r.commit+1) > r.timeout()+r.voteTime(false) && r.othersCanElect() {
+	if err == nil && hurry && r.mode == leading && r.age(r.commit+1) > r.timeout()+r.tempo().voteTime(false) && r.othersCanElect() {
 		r.abdicate()
 		r.proceed()
 	}
@@ -135,11 +135,11 @@ func (r *Replica) handOver() {
 	}
 	wait := r.primary.transit
 	if r.live(h.index) {
-		wait = max(wait, r.commitTime()+r.viewTime())
+		wait = max(wait, r.tempo().commitTime()+r.tempo().viewTime())
 	}
 	stuck := r.now-h.moved >= r.timeout()+wait
 	switch {
-	case h.firm && (stuck || r.blocked() || r.now-h.began >= handoverTimeouts*(r.timeout()+r.commitTime())) && r.othersCanElect():
+	case h.firm && (stuck || r.blocked() || r.now-h.began >= handoverTimeouts*(r.timeout()+r.tempo().commitTime())) && r.othersCanElect():
 		r.abdicate()
 	case stuck:
 		h.chosen = false

@@ -88,7 +88,7 @@ func (r *Replica) Sight(i int) Sight {
 	current := p.View == r.meta.View
 	s := Sight{
 		Live: r.live(i), Member: p.Member, Leading: p.Leading && current, Governed: current && !p.Complaining,
-		Able: p.Able, Stalled: p.Stalled, Roomless: p.Roomless, Head: p.Head.Op, Done: p.Done, Hears: p.Hears, Trip: r.trip(i), Trips: p.trip.all, Note: p.Note,
+		Able: p.Able, Stalled: p.Stalled, Roomless: p.Roomless, Head: p.Head.Op, Done: p.Done, Hears: p.Hears, Trip: p.distance(&r.cfg), Trips: p.trip.all, Note: p.Note,
 	}
 	if p.Acked > 0 {
 		s.Unsynced = p.Head.Op - min(p.Acked, p.Head.Op)
@@ -128,7 +128,7 @@ func (r *Replica) Outlook() Outlook {
 		o.Primary = r.cfg.primaryOf(r.meta.View)
 	}
 	if r.mode == leading {
-		o.Elected, o.Step = r.meta.View != r.inherited, r.quorumWrite()+r.quorumTrip()
+		o.Elected, o.Step = r.meta.View != r.inherited, r.tempo().quorumWrite()+r.tempo().quorumTrip()
 		o.Unanswered, o.Quickest, o.HandingOver = r.age(a.finished+1), r.primary.quickest, r.primary.heir.chosen
 	}
 	return o

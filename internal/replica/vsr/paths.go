@@ -88,14 +88,14 @@ func (r *Replica) watchPaths() {
 	}
 	for i := range r.cfg.Replicas {
 		peer, path := &r.peers[i], &r.paths.from[i]
-		patience := missedProbes*r.cfg.Suspect + r.silence() + 2*r.trip(i)
+		patience := missedProbes*r.cfg.Suspect + r.silence() + 2*peer.distance(&r.cfg)
 		if peer.Boot != path.boot {
 			path.begin(peer.Boot, r.now+patience) // its connections may still be opening
 		}
 		if !peer.Probes {
 			continue
 		}
-		path.judge(r.now, r.now-path.delivered > patience || r.now-peer.heard > r.silence()+r.trip(i))
+		path.judge(r.now, r.now-path.delivered > patience || r.now-peer.heard > r.silence()+peer.distance(&r.cfg))
 		if path.stalled || peer.Doubts&^peer.Hears&(1<<r.cfg.Index) != 0 {
 			path.steadyAt = r.now + steadyAfter
 		}

@@ -233,7 +233,7 @@ func (r *Replica) watchQuorum() {
 	passed := r.count(func(i int) bool { return r.live(i) && r.peers[i].View > r.meta.View && r.peers[i].Complaining }) > 0
 	switch {
 	case backers < r.cfg.quorum():
-		if r.now-p.quorate > r.silence()+r.timeout()+r.quorumTrip() {
+		if r.now-p.quorate > r.silence()+r.timeout()+r.tempo().quorumTrip() {
 			r.counts.Resignations++
 			r.resign()
 		}

@@ -55,7 +55,7 @@ type Replica struct {
 	commit Op
 	roster Roster // of the committed log, as far as this run has seen it
 
-	peers      [MaxReplicas]peer
+	peers      peerTable
 	paths      paths
 	entryBytes int64 // about the size of recent entries
 

@@ -95,7 +95,7 @@ func (r *Replica) hasRoomFor(e *Entry) bool {
 // trimsBefore reports whether a backup that commits need should first make room for an entry, and sees to that.
 // It passes its budget only once it has stored and applied all that it has, and trimmed all that this has released.
 func (r *Replica) trimsBefore(e *Entry) bool {
-	if m := &r.room; !m.known || int64(e.Size()) <= max(m.Left, remedyBytes) || r.holdsUpCommits() {
+	if m := &r.room; !m.known || int64(e.Size()) <= max(m.Left, remedyBytes) || r.room.holdsUpCommits(r.now, r.timeout()) {
 		return false
 	}
 	t := &r.retention
@@ -106,7 +106,9 @@ func (r *Replica) trimsBefore(e *Entry) bool {
 	return t.released > t.trimmed || r.writer.synced < r.log.head().Op || r.applier.finished < r.commit
 }
 
-func (r *Replica) holdsUpCommits() bool { return r.now-r.room.committed > neededTimeouts*r.timeout() }
+func (m *room) holdsUpCommits(now, timeout time.Duration) bool {
+	return now-m.committed > neededTimeouts*timeout
+}
 
 // hasMoreRoom reports whether a peer can better take entries than this replica, which has no room.
 // Passing a budget does less harm than filling a file system.
@@ -128,7 +130,7 @@ func (r *Replica) waitsForRoom() bool {
 // standsAside reports whether this is a backup that has no room, and that commits do not need.
 // One that they need goes on, since whatever frees space has to be committed too.
 func (r *Replica) standsAside() bool {
-	if !r.roomless() || r.mode != following || r.holdsUpCommits() {
+	if !r.roomless() || r.mode != following || r.room.holdsUpCommits(r.now, r.timeout()) {
 		return false
 	}
 	others := 0

@@ -49,71 +49,81 @@ func (t *roundTrip) add(took, now time.Duration) {
 }
 
 // unusual returns the part of a time that the fixed timeouts do not allow for.
-func (r *Replica) unusual(d time.Duration) time.Duration { return max(0, d-r.cfg.Heartbeat) }
+func (c *Config) unusual(d time.Duration) time.Duration { return max(0, d-c.Heartbeat) }
 
-// writeTime returns the unusual part of this replica's writes.
-func (r *Replica) writeTime() time.Duration { return r.unusual(r.writer.time.at(r.now)) }
-
-// trip returns the unusual part of the round trip to a replica, or 0 if that is not known.
-func (r *Replica) trip(i int) time.Duration {
-	t := &r.peers[i].trip
-	return r.unusual(min(t.least, cmp.Or(t.before, t.least)))
+// distance returns the unusual part of the round trip to a peer, or 0 if that is not known.
+func (p *peer) distance(cfg *Config) time.Duration {
+	return cfg.unusual(min(p.trip.least, cmp.Or(p.trip.before, p.trip.least)))
 }
 
-// stampTimes fills in the times of a beat.
-func (r *Replica) stampTimes(m *Beat) {
-	m.WriteTime, m.Sent = r.writeTime(), r.now
-	for i := range r.cfg.Replicas {
-		if p := &r.peers[i]; r.live(i) && p.Sent != 0 {
-			m.Echoes[i] = p.Sent + r.now - p.heard
-		}
+// timeTrip measures the round trip to a peer by the echo in its beat.
+func (p *peer) timeTrip(echo, now time.Duration) {
+	if echo != 0 && echo < now {
+		p.trip.add(now-echo, now)
 	}
 }
 
-// timeTrip measures the round trip to a peer by its beat.
-func (r *Replica) timeTrip(from int, m *Beat) {
-	if echo := m.Echoes[r.cfg.Index]; echo != 0 && echo < r.now {
-		r.peers[from].trip.add(r.now-echo, r.now)
+// A tempo is how long the replicas in reach need for their steps, at one moment.
+type tempo struct {
+	cfg   *Config
+	peers *peerTable
+	live  Set
+	write time.Duration // the unusual part of this replica's writes
+}
+
+func (r *Replica) tempo() tempo {
+	return tempo{&r.cfg, &r.peers, setOf(r.cfg.Replicas, r.live), r.cfg.unusual(r.writer.time.at(r.now))}
+}
+
+// stamp fills in the times of a beat.
+func (t tempo) stamp(m *Beat, now time.Duration) {
+	m.WriteTime, m.Sent = t.write, now
+	for i := range t.cfg.Replicas {
+		if p := &t.peers[i]; t.live.Has(i) && p.Sent != 0 {
+			m.Echoes[i] = p.Sent + now - p.heard
+		}
 	}
 }
 
 // ofQuorum returns the least time that a quorum of the live replicas keeps to, or 0 if too few are live.
-func (r *Replica) ofQuorum(own time.Duration, of func(i int) time.Duration) time.Duration {
+func (t tempo) ofQuorum(own time.Duration, of func(*peer) time.Duration) time.Duration {
 	var room [MaxReplicas]time.Duration
 	times := append(room[:0], own)
-	for i := range r.cfg.Replicas {
-		if r.live(i) {
-			times = append(times, of(i))
+	for i := range t.cfg.Replicas {
+		if t.live.Has(i) {
+			times = append(times, of(&t.peers[i]))
 		}
 	}
-	if len(times) < r.cfg.quorum() {
+	if len(times) < t.cfg.quorum() {
 		return 0
 	}
 	slices.Sort(times)
-	return times[r.cfg.quorum()-1]
+	return times[t.cfg.quorum()-1]
 }
 
 // quorumWrite returns how long a quorum takes for a write to the log.
-func (r *Replica) quorumWrite() time.Duration {
-	return r.ofQuorum(r.writeTime(), func(i int) time.Duration { return r.peers[i].WriteTime })
+func (t tempo) quorumWrite() time.Duration {
+	return t.ofQuorum(t.write, func(p *peer) time.Duration { return p.WriteTime })
 }
 
 // quorumTrip returns how long this replica takes to hear back from a quorum.
-func (r *Replica) quorumTrip() time.Duration { return r.ofQuorum(0, r.trip) }
+func (t tempo) quorumTrip() time.Duration {
+	return t.ofQuorum(0, func(p *peer) time.Duration { return p.distance(t.cfg) })
+}
 
 // commitTime returns how long an entry may need to reach a backup's disk behind the write before it.
-func (r *Replica) commitTime() time.Duration { return 2*r.quorumWrite() + r.quorumTrip() }
+func (t tempo) commitTime() time.Duration { return 2*t.quorumWrite() + t.quorumTrip() }
 
 // viewTime returns how long a replica may need to save a view. That is two syncs, behind a write that is running.
-func (r *Replica) viewTime() time.Duration { return 4 * r.quorumWrite() }
+func (t tempo) viewTime() time.Duration { return 4 * t.quorumWrite() }
 
 // voteTime returns how long a candidate may need for its votes: it saves the view, and then the voters do.
 // In a cold start it needs them all.
-func (r *Replica) voteTime(cold bool) time.Duration {
-	wait := 2*r.viewTime() + r.quorumTrip()
-	for i := range r.cfg.Replicas {
-		if cold && r.live(i) {
-			wait = max(wait, 8*max(r.peers[i].WriteTime, r.writeTime())+r.trip(i))
+func (t tempo) voteTime(cold bool) time.Duration {
+	wait := 2*t.viewTime() + t.quorumTrip()
+	for i := range t.cfg.Replicas {
+		if p := &t.peers[i]; cold && t.live.Has(i) {
+			wait = max(wait, 8*max(p.WriteTime, t.write)+p.distance(t.cfg))
 		}
 	}
 	return wait

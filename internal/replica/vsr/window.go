@@ -129,7 +129,7 @@ func (w *window[T]) expire(r *Replica, want *want) {
 
 // patienceWith returns how long a peer has for a piece.
 func (r *Replica) patienceWith(peer int) time.Duration {
-	return 3*r.timeout() + r.trip(peer) + 2*r.backup.transit
+	return 3*r.timeout() + r.peers[peer].distance(&r.cfg) + 2*r.backup.transit
 }
 
 // askedOf counts the pieces that wait at each peer.
@@ -212,7 +212,7 @@ func (w *window[T]) answered(r *Replica, peer int, from uint64, useful bool) boo
 		w.failed = [MaxReplicas]bool{}
 	}
 	w.quickest = min(cmp.Or(w.quickest, took), took)
-	w.resize(r, took < min(w.quickest, r.timeout()+r.trip(peer))+r.timeout()/2)
+	w.resize(r, took < min(w.quickest, r.timeout()+r.peers[peer].distance(&r.cfg))+r.timeout()/2)
 	return true
 }
 

@@ -47,25 +47,13 @@ func (r *Replica) StartWithout(runs Runs) error {
 		return fmt.Errorf("%d of %d replicas are absent, or have an empty or damaged disk, "+
 			"so every copy of an acknowledged write may be gone", lacking, r.cfg.Replicas)
 	}
-	if known := r.knownCommit(newest.View); known > newest.Op {
+	if known := r.peers.knownCommit(r.commit, newest.View); known > newest.Op {
 		return fmt.Errorf("replica %d knows that op %d was committed, and the newest log ends at op %d, "+
 			"so acknowledged writes would be lost", r.cfg.Index, known, newest.Op)
 	}
 	r.leave = runs
 	r.proceed()
 	return nil
-}
-
-// knownCommit returns the highest op that is known to be committed in a log that reaches a view.
-// A longer log that ends in an earlier view is of a history that an earlier cold start abandoned.
-func (r *Replica) knownCommit(view View) Op {
-	known := r.commit
-	for i := range r.peers {
-		if c := r.peers[i].committed; c.View >= view {
-			known = max(known, c.Op)
-		}
-	}
-	return known
 }
 
 func (r *Replica) bootOf(i int) uint64 {

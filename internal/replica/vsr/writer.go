@@ -100,5 +100,5 @@ func (r *Replica) applicable() Op {
 
 // diskStalled reports whether a write has run for several timeouts longer than a quorum would need.
 func (r *Replica) diskStalled() bool {
-	return r.writer.busy && r.now-r.writer.started > 4*r.timeout()+r.viewTime()
+	return r.writer.busy && r.now-r.writer.started > 4*r.timeout()+r.tempo().viewTime()
 }
