@@ -126,7 +126,7 @@ func TestSupersededRunHasNoVote(t *testing.T) {
 				candidate.after(0, func() {
 					candidate.node.Step(replaced.index, &vsr.Vote{
 						View: invite.View, Boot: ghost.Boot, Candidate: invite.Boots[candidate.index],
-						Whole: true, Head: ghost.Head, Roster: ghost.Roster,
+						Whole: true, Head: ghost.Head, Roster: ghost.Roster, Promised: ghost.Promised,
 					})
 				})
 			}
