@@ -179,10 +179,12 @@ func (sub *subscriber) sendReleases() (some bool) {
 	}
 	sub.wakeUnmet()
 	var waits [wire.MaxGroups]bool
-	for _, o := range sub.outgoing {
+	for i, o := range sub.outgoing {
 		switch {
 		case o.awaitsRecord():
-			sub.askReview(o)
+			if !sub.config.Gateway || !slices.ContainsFunc(sub.outgoing[:i], (*outgoing).isUnderWay) { // see windowAtQoS2
+				sub.askReview(o)
+			}
 		case !sub.isFinal(o) || waits[o.group]:
 		case sub.now >= o.endsAt:
 			sub.withhold(o)

@@ -138,3 +138,25 @@ func TestAFilterWhoseRenewalWasNeverStoredRepeatsNothingThatALaterOneHasBrought(
 		t.Errorf("the next connection delivers %q", got)
 	}
 }
+
+func TestAGatewayGetsTheDeliveriesOfAnEndedFilterOneAtATime(t *testing.T) {
+	r, backlog := exactRig(t), records(10, 3, "own/a")
+	r.deliverTo(1, wire.Delivery{}, backlog...)
+	r = resumedRig(t, false, r.kept, 10)
+	r.send(r.Unsubscribe(1, "own/#"), mqttclient.Goodbye)
+	r.commit()
+
+	r = resumedRig(t, true, r.kept)
+	for i, command := range backlog {
+		for r.sub.review.reader != 0 && r.sub.review.deliveries[0].Commit >= command.Commit && len(r.got) < 2 {
+			first := r.sub.review.deliveries[0].Commit - backlog[0].Commit
+			r.deliverTo(r.sub.review.reader, wire.Delivery{}, backlog[first])
+		}
+		if len(r.got) != 1 {
+			t.Fatalf("before it has finished command %d, it is sent %d packets", i, len(r.got))
+		}
+		if got := r.run(true); len(got) != 1 {
+			t.Fatalf("for command %d the program gets %q", i, got)
+		}
+	}
+}
