@@ -15,7 +15,9 @@ type upcoming struct {
 
 func (h *hooks) Expect(intent tablehook.Intent, credential *Key, receipt flat.Ref) {
 	u := &h.upcoming
-	u.slots.Add(credential)
+	if receipt == 0 { // otherwise that will say whether it has a slot
+		u.slots.Add(credential)
+	}
 	if intent == tablehook.WillRequest {
 		return
 	}
@@ -59,8 +61,13 @@ func (h *hooks) Prefetch() {
 	if t.staysInPlace() {
 		prefetchHistory = t.history.PrefetchInPlace
 	}
-	live, remembered := t.slots.Prefetch(&u.slots), prefetchHistory(&u.history)
-	for _, r := range live {
+	remembered := prefetchHistory(&u.history)
+	for _, r := range remembered {
+		if t.history.At(r).live {
+			u.slots.Add(t.history.KeyAt(r))
+		}
+	}
+	for _, r := range t.slots.Prefetch(&u.slots) {
 		if s := t.slots.At(r); s.ring != 0 {
 			flat.Fetch(&t.rings.At(s.ring)[s.watermark%MaxWindow])
 		}

@@ -37,6 +37,7 @@ type memory struct {
 	kept    [2]stub // newest first; id is 0 where there is none
 	voucher voucher // of the last writer with one whose session ended; any others are in Table.spilled
 	refused [2]uint16
+	live    bool // the credential has a slot; a snapshot leaves this out
 
 	// Of kept[0].
 	replies    uint8      // how many it keeps: the last is here, and any others in Table.earlier
@@ -74,7 +75,7 @@ func (m *memory) byNonce(nonce Nonce, since Commit) Receipt {
 // Receipt returns what ran in credential's session id, given the state after
 // commit number applied. It is unknown for a live or future session.
 func (t *Table) Receipt(applied Commit, credential Key, id ID) Receipt {
-	if Commit(id) > applied || t.find(&credential, id) != 0 {
+	if Commit(id) > applied {
 		return Receipt{}
 	}
 	m := t.recall(&credential)
@@ -82,6 +83,9 @@ func (t *Table) Receipt(applied Commit, credential Key, id ID) Receipt {
 		if id != 0 && m.kept[i].id == id {
 			return m.receipt(i)
 		}
+	}
+	if t.find(&credential, id) != 0 {
+		return Receipt{}
 	}
 	if t.upgraded && id > m.latest {
 		return Receipt{} // the credential never had it, so it may be a session under another log
@@ -123,7 +127,7 @@ func (t *Table) remember(credential *Key, s *slot, how ending) {
 	if t.strands {
 		t.findStranded(credential, m, s, how)
 	}
-	m.latest = s.id
+	m.latest, m.live = s.id, false
 	t.noteInVoucher(credential, m, s)
 	if s.watermark > 0 {
 		t.dropReplies(m)

@@ -101,7 +101,7 @@ func (t *Table) RegisterInto(a *Admission, at Commit, r *Registration) {
 		t.makeRoom(r, o)
 		a.Voucher = t.grantVoucher(r, o.memory)
 		a.Session = t.open(r, a.Yielded)
-		t.slots.Edit(t.opened).memory = o.memory
+		t.slots.Edit(t.opened).memory = t.markLive(&r.Credential, o.memory)
 	case Passing:
 		t.makeRoom(r, o)
 		a.Voucher = t.grantVoucher(r, o.memory)
@@ -115,6 +115,15 @@ func (t *Table) RegisterInto(a *Admission, at Commit, r *Registration) {
 		a.Barred = r.Bars && t.bar(r)
 	case BadWindow, NeedsFirst:
 	}
+}
+
+// markLive notes that a credential has a slot, and returns where it is in history, or 0.
+func (t *Table) markLive(credential *Key, likely flat.Ref) flat.Ref {
+	r := t.history.FindLikely(credential, likely)
+	if r != 0 {
+		t.history.Edit(r).live = true
+	}
+	return r
 }
 
 // makeRoom ends what the credential had before, and any session in the way.
@@ -181,7 +190,11 @@ func (t *Table) decide(committed Commit, r *Registration) (ruling, occupants) {
 		return ruling{Decision: SinceAhead}, occupants{}
 	}
 
-	o := occupants{own: t.slots.Find(&r.Credential)}
+	o := occupants{memory: t.history.FindLikely(&r.Credential, t.upcoming.likely)}
+	m := t.memoryAt(o.memory)
+	if o.memory == 0 || m.live {
+		o.own = t.slots.Find(&r.Credential)
+	}
 	var s *slot
 	if o.own != 0 {
 		s = t.slots.At(o.own)
@@ -192,8 +205,6 @@ func (t *Table) decide(committed Commit, r *Registration) (ruling, occupants) {
 
 	// This bound never falls, so a late copy of a registration can neither
 	// displace a newer session nor revive its own.
-	o.memory = t.history.FindLikely(&r.Credential, t.upcoming.likely)
-	m := t.memoryAt(o.memory)
 	if since := ID(r.Since); since < max(m.latest, m.horizon) || s != nil && since < s.id {
 		return ruling{Decision: Outdated}, o
 	}

@@ -207,14 +207,14 @@ func Load(r *bufio.Reader) (*Table, error) {
 	return t, nil
 }
 
-// checkHistory follows the loading of the last credential.
+// checkHistory follows the loading of the last credential, and marks those that have slots.
 func (t *Table) checkHistory(d *flat.Decoder) {
 	if r := t.history.Loaded(); r != 0 {
 		d.Fail("credential %x appears twice", t.history.Key(r))
 	}
 	for _, r := range []flat.Ref{t.slots.Oldest(), t.slots.OldestAside()} {
 		for ; r != 0; r = t.slots.Newer(r) {
-			if t.isProtected(t.recall(t.slots.KeyAt(r))) {
+			if t.isProtected(t.memoryAt(t.markLive(t.slots.KeyAt(r), 0))) {
 				d.Fail("credential %x has a session and a protected receipt", t.slots.Key(r))
 			}
 		}

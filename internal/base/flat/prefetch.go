@@ -176,3 +176,10 @@ func FetchAll(b []byte) {
 	}
 	FetchBytes(b)
 }
+
+// FetchSlice is FetchAll for any values.
+func FetchSlice[T any](s []T) {
+	if len(s) > 0 {
+		FetchAll(unsafe.Slice((*byte)(unsafe.Pointer(&s[0])), uintptr(len(s))*unsafe.Sizeof(s[0])))
+	}
+}

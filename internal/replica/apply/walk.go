@@ -22,6 +22,7 @@ type Step struct {
 	Command    wire.Command
 	Submit     wire.Submit // decoded, if WellFormed
 	WellFormed bool        // the command is a submit that decodes
+	Ordinary   bool        // it is known to be such a submit, whose sender's name chooses no group, and that has no audit topic
 	At         wire.Commit // its first commit number
 	Numbers    uint64      // how many it uses
 	Offset     int         // where it starts in the body
@@ -58,7 +59,7 @@ func (w *Walker) Read(s *Step) bool {
 	if err != nil {
 		return false
 	}
-	s.At, s.Numbers = w.used+1, 1
+	s.At, s.Numbers, s.Ordinary = w.used+1, 1, false
 	if size := len(s.Command.Body); size > loneWriteBytes && size <= smallWindowBytes {
 		flat.FetchAll(s.Command.Body)
 	}

@@ -41,7 +41,10 @@ func (a *agenda) fill(most int) {
 		s.ReceiptHint, s.TagHint = 0, 0
 		flat.FetchBytes(a.walk.Rest())
 		s.Command.FillKey()
+		_, chosen := wire.ChosenGroup(s.Command.Name)
+		s.Ordinary = s.WellFormed && s.Submit.MQTT == nil && !chosen
 		for i := range s.Submit.Writes {
+			s.Ordinary = s.Ordinary && !wire.IsAudit(s.Submit.Writes[i].Topic)
 			topics = append(topics, topiclog.Hash(s.Submit.Writes[i].Topic))
 		}
 		steps, writes = steps[:len(steps)+1], writes[:len(topics)]

@@ -61,6 +61,7 @@ func (b *Broker) next() bool {
 			}
 			a.later = a.steps
 		}
+		b.scouting.latch.Pause()
 		b.prefetchGroup()
 	}
 	b.entry.Step, a.group = &a.group[0], a.group[1:]
@@ -100,9 +101,8 @@ func (b *Broker) prefetchGroup() {
 			table.Expect(tablehook.WillRequest, key, 0)
 		}
 		writes += len(s.Submit.Writes)
-		flat.FetchBytes(s.Command.Name)
-		for i := range s.Submit.Writes {
-			flat.FetchBytes(s.Submit.Writes[i].Topic)
+		if !s.Ordinary || s.Submit.Session == 0 && s.Submit.Tenure != wire.Yield {
+			flat.FetchBytes(s.Command.Name)
 		}
 		if len(s.Submit.Writes) > 0 {
 			a.tags.AddLikely(key, s.TagHint)
@@ -113,6 +113,9 @@ func (b *Broker) prefetchGroup() {
 		a.guesses = append(a.guesses[:0], a.found[a.guessed:][:writes]...)
 		b.topicLog.Prefetcher().Topics(a.guesses)
 	} else {
+		for i := range writes {
+			flat.FetchBytes(a.writes[a.guessed+i].Topic)
+		}
 		a.guesses = b.topicLog.Prefetcher().Guess(a.guesses[:0], a.topics[a.guessed:][:writes])
 	}
 	b.topicLog.Prefetcher().SavedTopics(a.guesses)
@@ -123,6 +126,9 @@ func (b *Broker) prefetchGroup() {
 		}
 	}
 	table.Prefetch()
+	// Another core may have decoded the commands.
+	flat.FetchSlice(a.writes[a.guessed:][:writes])
+	flat.FetchSlice(a.later[:min(groupSize, len(a.later))])
 	if len(a.readers) > 0 {
 		b.topicLog.Prefetcher().Positions(a.readers)
 		a.readers = a.readers[:0]

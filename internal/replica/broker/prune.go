@@ -132,6 +132,9 @@ func (a *anchors) mayHave(key *wire.Key, used wire.Commit) bool {
 // note is called for each submit.
 func (a *anchors) note(entry *apply.Entry) {
 	w := entry.Step
+	if w.Ordinary {
+		return
+	}
 	if _, chosen := wire.ChosenGroup(w.Command.Name); !chosen && (w.Submit.MQTT == nil || w.Command.Gateway) || !entry.Format.Has(rule.Splits) || a.keys.Find(&w.Command.Key) != 0 {
 		return
 	}

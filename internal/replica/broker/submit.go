@@ -71,7 +71,7 @@ func (b *Broker) write(at wire.Commit, id wire.SessionID, i int) (value uint64, 
 		return refusal, true
 	}
 	name := write.Topic
-	if wire.IsAudit(name) && b.entry.Format.Has(rule.AuditTrail) {
+	if !w.Ordinary && wire.IsAudit(name) && b.entry.Format.Has(rule.AuditTrail) {
 		return wire.RefusedForbidden, true
 	}
 	ref := b.topicOfWrite(i)

@@ -69,7 +69,9 @@ func (t *Table) NoteWrite(s Sessions, tag uint64, at wire.Commit) {
 			return
 		}
 	}
-	t.entry.TagHint = ref // for the command's other writes
+	if t.entry.TagHint != ref { // a needless store would have to take the line from the core that decoded it
+		t.entry.TagHint = ref // for the command's other writes
+	}
 	w := t.last.Edit(ref)
 	if !early {
 		if w.stored == 0 {
