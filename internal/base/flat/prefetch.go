@@ -36,14 +36,21 @@ func FetchToEdit[T any](v *T) {
 // FetchSaved asks for what changing these elements will read while a view is open. It ignores a Ref of 0.
 func (p *Pool[T]) FetchSaved(refs []Ref) {
 	for _, f := range p.views {
+		// Taking a guard waits for every earlier store. So each line that a copy changes is asked for, its own too.
+		first, next := max(1, Ref(f.passed.Load())), f.copied+1
 		for _, r := range refs {
-			if r != 0 && r <= f.last {
-				fetchLine(unsafe.Pointer(&f.guards[r/pageLen]))
+			if r < first || r > f.last {
+				continue
 			}
+			FetchToEdit(&f.guards[r/pageLen])
+			if page := int(next / pageLen); page < len(f.copies) && f.copies[page] != nil {
+				FetchToEdit(f.copies.at(next))
+			}
+			next++
 		}
 		for _, r := range refs {
-			if r != 0 && r <= f.last && f.guards[r/pageLen].groups != nil {
-				fetchLine(unsafe.Add(unsafe.Pointer(f.guards[r/pageLen].groups), uintptr(r%pageLen/groupLen)*unsafe.Sizeof(group{})))
+			if r >= first && r <= f.last && f.guards[r/pageLen].groups != nil {
+				FetchToEdit((*group)(unsafe.Add(unsafe.Pointer(f.guards[r/pageLen].groups), uintptr(r%pageLen/groupLen)*unsafe.Sizeof(group{}))))
 			}
 		}
 	}
