@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"math/bits"
 	"slices"
 )
 
@@ -27,21 +26,6 @@ func NewEncoder(w io.Writer) *Encoder { return &Encoder{w: w} }
 
 // Uint writes v as an unsigned LEB128 varint.
 func (e *Encoder) Uint(v uint64) {
-	n := len(e.buf)
-	if n >= flushBytes || cap(e.buf)-n < 8 || v >= 1<<56 {
-		e.uintSlowly(v)
-		return
-	}
-	// Checkpoints are mostly varints of lengths that no processor can predict. So spread the bits without a branch.
-	size := (bits.Len64(v|1) + 6) / 7
-	v = v&0x000000000fffffff | v&0x00fffffff0000000<<4
-	v = v&0x00003fff00003fff | v&0x0fffc0000fffc000<<2
-	v = v&0x007f007f007f007f | v&0x3f803f803f803f80<<1
-	binary.LittleEndian.PutUint64(e.buf[n:n+8], v|0x0080808080808080>>((64-8*size)&63))
-	e.buf = e.buf[:n+size]
-}
-
-func (e *Encoder) uintSlowly(v uint64) {
 	if len(e.buf) >= flushBytes {
 		e.flush()
 	}
