@@ -84,8 +84,8 @@ type decoded struct {
 }
 
 // DecodeAhead does the part of applying a committed entry that changes no state.
-// It is optional and has no effect but on speed: Apply never waits for it.
-// Other goroutines may call it, with entries in about their order.
+// It is optional and has no effect but on speed: Apply never waits for it. One
+// other goroutine may call it, with entries in their order.
 func (b *Broker) DecodeAhead(e *vsr.Entry) {
 	d := &b.decoded
 	d.mu.Lock()
@@ -100,11 +100,7 @@ func (b *Broker) DecodeAhead(e *vsr.Entry) {
 	a.fill(maxDecoded)
 	b.scout(a)
 	d.mu.Lock()
-	place := len(d.waiting)
-	for place > 0 && d.waiting[place-1].op > a.op {
-		place--
-	}
-	d.waiting, d.room = slices.Insert(d.waiting, place, a), d.room+a.room()
+	d.waiting, d.room = append(d.waiting, a), d.room+a.room()
 	d.mu.Unlock()
 }
 

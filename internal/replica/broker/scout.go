@@ -22,10 +22,8 @@ const scoutFrom = 1 << 19
 type scouting struct {
 	latch flat.Latch // guards what follows, and which receipts, tags and topics there are
 	on    bool
-}
 
-// A scout has the scratch of one goroutine that scouts.
-type scout struct {
+	// Scratch for findCredentials.
 	receipts, tags [groupSize]uint64
 	refs           [groupSize]flat.Ref
 }
@@ -43,7 +41,7 @@ func (b *Broker) beginScouted() {
 
 // scout gives hints to the steps of an agenda, as far as Apply lets it.
 func (b *Broker) scout(a *agenda) {
-	s, c := &b.scouting, new(scout)
+	s := &b.scouting
 	for group := range slices.Chunk(a.steps, groupSize) {
 		if !s.latch.Enter() {
 			return
@@ -53,7 +51,7 @@ func (b *Broker) scout(a *agenda) {
 		}
 		on := s.on
 		if on {
-			c.findCredentials(b.table, b.tags, group)
+			s.findCredentials(b.table, b.tags, group)
 			last := &group[len(group)-1]
 			a.found = scoutTopics(b.topicLog.Prefetcher(), a.found, group, a.topics[len(a.found):last.FirstTopic+len(last.Submit.Writes)])
 			a.scouted += len(group)
@@ -64,7 +62,7 @@ func (b *Broker) scout(a *agenda) {
 	}
 }
 
-func (c *scout) findCredentials(clients *session.Table, writers *tags.Table, group []apply.Step) {
+func (c *scouting) findCredentials(clients *session.Table, writers *tags.Table, group []apply.Step) {
 	var registering, tagging [groupSize]*apply.Step
 	receipts, tags, refs := &c.receipts, &c.tags, &c.refs
 	r, t := 0, 0
