@@ -93,7 +93,7 @@ linters:
           files: ["**/session/*.go", "**/internal/base/flat/*.go", "!$test"]
           list-mode: strict
           allow:
-            [bufio, encoding/binary, errors, fmt, io, iter, math$, math/bits, slices, sync, time, unsafe,
+            [bufio, encoding/binary, errors, fmt, io, iter, math$, math/bits, runtime$, slices, sync, time, unsafe,
              corvale.example/harrowgate/internal/base/flat, corvale.example/harrowgate/internal/base/tablehook]
         # An audit that shared the product's code would share its mistakes.
         audit:

@@ -38,3 +38,61 @@ func (t *Table) writesSingly(committed Commit, m *memory) bool {
 	turnover := ID(2 * t.limits.Slots)
 	return numbers >= turnover && ID(pause)*turnover/numbers < ID(uselessStay)
 }
+
+// Passed is the outcome of a session that ran one request without a slot.
+type Passed struct {
+	Reply   Reply
+	Digest  Digest        // of its receipt
+	Voucher time.Duration // see Admission
+}
+
+// PassOne is a quicker Register at commit number at, and Request of request 1 at the next, for a credential
+// that writes once as it did before. It leaves just the same state and Digest as those would.
+// For any other registration it reports false, and has done nothing.
+func (t *Table) PassOne(p *Passed, at Commit, r *Registration, checksum Checksum, run func() (value uint64, refused bool)) bool {
+	if r.Requests != 1 || t.slots.Len() < t.limits.Slots || !t.staysInPlace() {
+		return false
+	}
+	ruled, o := t.decide(at-1, r)
+	if ruled.Decision != Passing || o.memory == 0 {
+		return false
+	}
+	// Nothing outside the credential's memory may be concerned: no queue, piece, stranded session or spilled voucher.
+	m := t.history.Edit(o.memory)
+	writer, last := writerOf(&r.Nonce), &m.kept[0].nonce
+	vouched := m.voucher.isOf(writer)
+	if m.protection == queued || m.replies > 1 || m.replies == 1 && writerOf(last) != writer && !r.finishes(last) ||
+		!vouched && (r.Voucher > 0 || t.spilled.Len() > 0 || m.latest != m.kept[0].id) {
+		return false
+	}
+
+	t.beginOther(at)
+	t.fold(uint64(Passing), uint64(at))
+	t.priority = t.priority || r.Priority
+	t.counts.Registered++
+	t.counts.Passed++
+	if t.isTimed(m) {
+		t.countTimed(m, -1)
+		t.fold(uint64(m.latest), uint64(t.protected))
+	}
+	if p.Voucher = 0; r.Voucher > 0 {
+		p.Voucher = t.extendVoucher(&m.voucher, r)
+	}
+
+	t.commit++
+	value, refused := run()
+	digest, refusals := Digest(0).Add(checksum), t.countRun(0, refused)
+	t.fold(uint64(digest)+value, 1<<16|uint64(refusals))
+	p.Reply.Commit, p.Reply.Value, p.Reply.Refused, p.Digest = t.commit, value, refused, digest
+
+	m.protection, m.lastUse, m.usedAt = timed, t.clock, t.logTime
+	t.countTimed(m, +1)
+	t.fold(uint64(t.clock), uint64(t.protected))
+	m.latest, m.replies, m.last.commit, m.last.value = ID(at), 1, t.commit, value
+	if vouched {
+		m.voucher.last = ID(at)
+	}
+	m.keep(&r.Nonce, ID(at), 1, digest, refusals)
+	t.foldMemory(m)
+	return true
+}

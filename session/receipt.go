@@ -131,10 +131,7 @@ func (t *Table) remember(credential *Key, s *slot, how ending) {
 	t.noteInVoucher(credential, m, s)
 	if s.watermark > 0 {
 		t.dropReplies(m)
-		m.horizon = max(m.horizon, m.kept[1].id)
-		m.kept[1], m.refused[1] = m.kept[0], m.refused[0]
-		k := &m.kept[0]
-		k.nonce, k.id, k.watermark, k.digest, m.refused[0] = s.nonce, s.id, s.watermark, s.digest, s.refused
+		m.keep(&s.nonce, s.id, s.watermark, s.digest, s.refused)
 		if t.upgraded && how != finished {
 			t.keepReplies(m, s)
 		}
@@ -142,10 +139,21 @@ func (t *Table) remember(credential *Key, s *slot, how ending) {
 	if s.ring != 0 {
 		t.rings.Free(s.ring)
 	}
-	t.fold(uint64(m.horizon)+uint64(m.kept[0].digest)+uint64(m.kept[1].digest), uint64(s.id))
+	t.foldMemory(m)
 	if added && t.overfull() {
 		t.forgetOldest()
 	}
+}
+
+// keep adds a receipt, and drops the oldest.
+func (m *memory) keep(nonce *Nonce, id ID, watermark RequestNum, digest Digest, refused uint16) {
+	k := &m.kept[0]
+	m.horizon, m.kept[1], m.refused[1] = max(m.horizon, m.kept[1].id), *k, m.refused[0]
+	k.nonce, k.id, k.watermark, k.digest, m.refused[0] = *nonce, id, watermark, digest, refused
+}
+
+func (t *Table) foldMemory(m *memory) {
+	t.fold(uint64(m.horizon)+uint64(m.kept[0].digest)+uint64(m.kept[1].digest), uint64(m.latest))
 }
 
 // overfull reports whether a credential has to be forgotten, and one may be.

@@ -153,12 +153,16 @@ func (t *Table) record(s *slot, h held, refused bool) {
 		s.lastRan = t.clock
 	}
 	s.digest = s.digest.Add(h.checksum)
-	s.refused <<= 1
-	if refused {
-		s.refused |= 1
-		t.counts.Refused++
-	} else {
-		t.counts.Applied++
-	}
+	s.refused = t.countRun(s.refused, refused)
 	t.fold(uint64(s.digest)+h.value, uint64(s.watermark)<<16|uint64(s.refused))
+}
+
+// countRun counts a request that has run, and adds it to the bits of its session's refusals.
+func (t *Table) countRun(refusals uint16, refused bool) uint16 {
+	if refused {
+		t.counts.Refused++
+		return refusals<<1 | 1
+	}
+	t.counts.Applied++
+	return refusals << 1
 }

@@ -92,8 +92,12 @@ func (t *Table) grantVoucher(r *Registration, likely flat.Ref) time.Duration {
 		}
 		*v = voucher{writer: writer, last: ID(r.Since)}
 	}
+	return t.extendVoucher(v, r)
+}
+
+func (t *Table) extendVoucher(v *voucher, r *Registration) time.Duration {
 	v.end = max(v.end, t.endOfTerm(r))
-	t.fold(uint64(v.last)+uint64(t.vouchers), uint64(v.end)<<32|uint64(writer))
+	t.fold(uint64(v.last)+uint64(t.vouchers), uint64(v.end)<<32|uint64(v.writer))
 	return t.termLeft(v)
 }
 

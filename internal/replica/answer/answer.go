@@ -26,6 +26,7 @@ type Outcome struct {
 type Writer struct {
 	replies [wire.MaxWindow]wire.Reply
 	kept    [wire.MaxWindow]session.Reply
+	passed  wire.Answer // its other fields stay zero
 }
 
 // Submit appends the answer to s. The table is as s left it.
@@ -72,6 +73,16 @@ func (w *Writer) Submit(dst []byte, table *session.Table, key *wire.Key, s *wire
 	if o.LastTag != nil && a.Result == wire.Registered {
 		a.HasLastTag, a.LastTag = true, *o.LastTag
 	}
+	return a.Append(dst)
+}
+
+// Passed is Submit for the outcome of session.Table.PassOne.
+func (w *Writer) Passed(dst []byte, table *session.Table, s *wire.Submit, p *session.Passed) []byte {
+	a, id := &w.passed, wire.SessionID(p.Reply.Commit-1)
+	a.Result, a.Ended, a.Known, a.First, a.Receipt.Through, a.Replies = wire.Registered, true, true, 1, 1, w.replies[:1]
+	a.Session, a.Commit, a.Nonce, a.Roomy, a.Voucher = id, p.Reply.Commit, s.Nonce, table.Roomy(), whole(p.Voucher, time.Second)
+	a.Receipt.Session, a.Receipt.Refused, a.Receipt.Digest = id, uint16(wire.Flag(p.Reply.Refused, 1)), uint64(p.Digest)
+	w.replies[0] = reply(session.Applied, p.Reply)
 	return a.Append(dst)
 }
 

@@ -24,7 +24,8 @@ type lookahead struct {
 	// guesses has the likely topic, or 0, of each of the group's writes. The first is the agenda's write guessed.
 	guesses []flat.Ref
 	guessed int
-	sure    bool // they were scouted, so their names have been compared
+	sure    bool            // they were scouted, so their names have been compared
+	clients tablehook.Hooks // of the client table
 	tags    flat.Lookups
 	readers []uint64 // the hashes of the gateways that use their positions
 	logged  bool     // the commands are an entry's, so they may confirm fleet commands
@@ -66,7 +67,7 @@ func (b *Broker) next() bool {
 	}
 	b.entry.Step, a.group = &a.group[0], a.group[1:]
 	if b.scouting.on {
-		tablehook.Of(b.table).LikelyReceipt(b.entry.ReceiptHint)
+		a.clients.LikelyReceipt(b.entry.ReceiptHint)
 	}
 	return true
 }
@@ -101,13 +102,14 @@ func (b *Broker) prefetchGroup() {
 			table.Expect(tablehook.WillRequest, key, 0)
 		}
 		writes += len(s.Submit.Writes)
-		if !s.Ordinary || s.Submit.Session == 0 && s.Submit.Tenure != wire.Yield {
+		if !s.Ordinary || b.splits.Map != nil || s.Submit.Session == 0 && s.Submit.Tenure != wire.Yield {
 			flat.FetchBytes(s.Command.Name)
 		}
 		if len(s.Submit.Writes) > 0 {
 			a.tags.AddLikely(key, s.TagHint)
 		}
 	}
+	a.clients = table
 	a.group, a.later, a.guessed = a.later[:steps], a.later[steps:], a.later[0].FirstTopic
 	if a.sure = a.guessed+writes <= len(a.found) && a.numbering == b.topicLog.Prefetcher().Numbering(); a.sure {
 		a.guesses = append(a.guesses[:0], a.found[a.guessed:][:writes]...)

@@ -16,10 +16,8 @@ import (
 func (b *Broker) submit(out *[]byte) {
 	w := b.entry.Step
 	s, key := &w.Submit, &w.Command.Key
-	var o answer.Outcome
-	o.Commit = w.End()
 	b.verdict.needed = b.verdict.needed || len(s.Writes) > 0
-	if b.refuseForeign(out, o.Commit) {
+	if b.refuseForeign(out, w.End()) {
 		return
 	}
 	if s.MQTT != nil {
@@ -28,9 +26,22 @@ func (b *Broker) submit(out *[]byte) {
 	}
 
 	id, writes := s.Session, len(s.Writes)
+	var r session.Registration
+	if id == 0 {
+		b.registration(&r)
+		var p session.Passed
+		if writes == 1 && !s.AsksTag && b.table.PassOne(&p, w.At, &r, session.Checksum(s.Writes[0].Checksum), func() (uint64, bool) { return b.write(w.At+1, wire.SessionID(w.At), 0) }) {
+			if out != nil {
+				*out = b.answers.Passed(*out, b.table, s, &p)
+			}
+			return
+		}
+	}
+	var o answer.Outcome
+	o.Commit = w.End()
 	switch {
 	case id == 0:
-		b.table.RegisterInto(&o.Admission, w.At, b.registration(new(session.Registration)))
+		b.table.RegisterInto(&o.Admission, w.At, &r)
 		id = o.Admission.Session
 		if id == 0 {
 			writes, o.RefusedFor = 0, b.refusedFor()

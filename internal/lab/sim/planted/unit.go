@@ -2,6 +2,12 @@ package main
 
 // unitBugs gives the test for each bug that the simulator is not relied on to catch.
 var unitBugs = map[bug][]string{
+	{"in place: the quick way takes a queued protection", "session/oneoff.go", "m.protection == queued || ", ""}:                                           quickWayTest,
+	{"in place: the quick way leaves pieces of replies", "session/oneoff.go", "m.replies > 1 || ", ""}:                                                     quickWayTest,
+	{"in place: the quick way strands no session", "session/oneoff.go", "m.replies == 1 && writerOf(last) != writer", "false && writerOf(last) != writer"}: quickWayTest,
+	{"in place: the quick way overlooks a spilled voucher", "session/oneoff.go", " || t.spilled.Len() > 0", ""}:                                            quickWayTest,
+	{"in place: the quick way overlooks an empty session", "session/oneoff.go", " || m.latest != m.kept[0].id", ""}:                                        quickWayTest,
+
 	// A second rule refuses such a reader's first read, so only the words of the refusal change. groupBugs has a form that passes both.
 	{"groups: a choice among too few groups is not refused at once", edgeMerging, "case int(m.Count) != c.groupCount():", "case int(m.Count) > c.groupCount():"}: unitTest(
 		"edge", "TestAConsumerMustKnowOfEveryGroup"),
@@ -22,3 +28,5 @@ var unitBugs = map[bug][]string{
 		"./internal/replica/broker", "-run", "TestALimitThatAnOperatorSetStaysUntilItIsFreed",
 	},
 }
+
+var quickWayTest = unitTest("replica/answer", "TestPassOneGivesTheAnswersAndStateOfTheGeneralWay")

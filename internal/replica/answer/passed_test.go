@@ -1,0 +1,104 @@
+package answer
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/base/tablehook"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/session"
+)
+
+// A twin runs submits on a table of its own.
+type twin struct {
+	*session.Table
+	Writer
+	passed int // by PassOne
+}
+
+func newTwin(t *testing.T, limits session.Limits) *twin {
+	table, err := session.New(limits)
+	if err != nil {
+		t.Fatal(err)
+	}
+	hooks := tablehook.Of(table)
+	hooks.CompactSnapshots()
+	hooks.KeepStranded()
+	hooks.BeLean()
+	return &twin{Table: table}
+}
+
+func (x *twin) submit(at session.Commit, r *session.Registration, refused, quick bool) []byte {
+	s := wire.Submit{Nonce: r.Nonce, First: r.First, Tenure: wire.Tenure(r.Tenure)}
+	run := func() (uint64, bool) { return uint64(at) * 3, refused }
+	if p := new(session.Passed); quick && x.PassOne(p, at, r, session.Checksum(at), run) {
+		x.passed++
+		return x.Passed(nil, x.Table, &s, p)
+	}
+	o := Outcome{Commit: at + session.Commit(r.Requests), Admission: x.Register(at, *r)}
+	for i := 0; i < r.Requests && o.Admission.Session != 0; i++ {
+		request := session.Request{Credential: r.Credential, Session: o.Admission.Session, Number: r.First + session.RequestNum(i), Checksum: session.Checksum(at)}
+		o.Requests = append(o.Requests, x.Request(at+1+session.Commit(i), request, run))
+	}
+	return x.Submit(nil, x.Table, &r.Credential, &s, &o)
+}
+
+func (x *twin) image(t *testing.T) []byte {
+	var b bytes.Buffer
+	s := x.Snapshot()
+	defer s.Release()
+	if _, err := s.WriteTo(&b); err != nil {
+		t.Fatal(err)
+	}
+	return b.Bytes()
+}
+
+// Most visits are a meter's usual one. Each of the ways to differ from that is rare, so that it often comes alone.
+func TestPassOneGivesTheAnswersAndStateOfTheGeneralWay(t *testing.T) {
+	passed, all := 0, 0
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 7))
+		rare := func() bool { return random.IntN(12) == 0 }
+		limits := session.Limits{Slots: 1 + random.IntN(2), Lease: time.Duration(1+random.IntN(8)) * time.Second, Receipts: 32}
+		quick, general, last := newTwin(t, limits), newTwin(t, limits), map[session.Key]session.Nonce{}
+		var now time.Duration
+		for at := session.Commit(10); at < 1500; at += 5 {
+			key := session.Key{byte(random.IntN(6))}
+			r := session.Registration{
+				Credential: key, Nonce: session.Nonce{1, 0, 0, 0, byte(at), byte(at >> 8)}, Since: at - 1, Finished: last[key],
+				Window: 1 + 15*random.IntN(2), Tenure: session.Yield, First: 1, Requests: 1, Voucher: time.Duration(seed%2) * time.Minute,
+			}
+			for _, differ := range []func(){
+				func() { r.Nonce[0] = 2 }, func() { r.Finished = session.Nonce{} }, func() { r.Requests = random.IntN(4) }, func() { r.Priority = true },
+				func() { r.Voucher = time.Duration(random.IntN(2)) * time.Hour }, func() { r.Tenure = session.Lease }, func() { r.Since -= 9 },
+				func() { now += time.Duration(random.IntN(6000)) * time.Millisecond }, func() { limits.Receipts = []int{5, 32, 32}[random.IntN(3)] },
+			} {
+				if rare() {
+					differ()
+				}
+			}
+			refused, frozen, closes := rare(), rare(), rare()
+			var answers [2][]byte
+			for i, x := range []*twin{quick, general} {
+				if err := x.SetLimits(limits); err != nil {
+					t.Fatal(err)
+				}
+				x.SetFrozen(frozen)
+				x.Advance(now)
+				if answers[i] = x.submit(at, &r, refused, x == quick); closes {
+					x.Close(at+4, key, session.ID(at))
+				}
+			}
+			if !bytes.Equal(answers[0], answers[1]) || !bytes.Equal(quick.image(t), general.image(t)) || quick.Protected() != general.Protected() {
+				t.Fatalf("seed %d: they differ after %+v, which was answered %x and %x", seed, r, answers[0], answers[1])
+			}
+			last[key], all = r.Nonce, all+1
+		}
+		passed += quick.passed
+	}
+	if passed < all/20 {
+		t.Errorf("only %d of %d visits took the quick way", passed, all)
+	}
+}
