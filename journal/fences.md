@@ -30,6 +30,25 @@ With no replica to spare, any one restart stops the group, so the delay is 10 s.
 The design had two minutes. One delay of 10 s for both was simpler, but would fence each replica of a rolling reboot, and put the price within reach of short partitions that move from one machine to the next.
 These are judgements: we have no figures on how often each happens.
 
+## Figures
+
+Drills on real processes, with default settings and ideal links, on an idle machine of 32 cores, three times each at `5fe952a0`. Every audit passed. Before fences, the first three cases waited for an operator.
+
+| case | writes/s | measured |
+|---|---|---|
+| Two replicas lost for 15 s, and a third is killed and started: the gap | 75,000 | 324, 326, 324 ms |
+| Then the three lose power for 2 s: the gap, less those 2 s | 75,000 | 568, 952, 564 ms |
+| One lost for 64 s, and the four lose power for 2 s: the same | 15,000 | 0.56, 1.37, 0.58 s |
+| Two are frozen for 13 s, and return fenced: the worst second's p99, which is usually 14 ms | 75,000 | 49, 27, 25 ms |
+| The same at `dbfd6744`, without fences | 75,000 | 49, 20, 18 ms |
+
+So being fenced adds little or nothing to a return, but no return is free.
+
+The first two rows are `drill lost-site`. When its two replicas came back from 32 s without power, the worst second's p99 was 147, 328 and 328 ms, and the next ten were at 18 to 37 ms.
+The third row's drill ran on the same machine, and restarted its four replicas at about that moment. The rise began with writes that were due before the return, so it is probably that drill's doing. It was not measured alone.
+
+With the machine dead for three minutes, 3,000 writes/s, and a hundred other busy processes, the third case took 1.6, 3.8 and 2.4 s.
+
 ## What the design had missed
 
 | found | by | change |
@@ -44,7 +63,7 @@ These are judgements: we have no figures on how often each happens.
 | Two excused replicas that came back empty blocked a start beside one more bad disk. | Reading | An excused replica votes only with a whole disk. |
 | If one of the three had a full disk, or the whole log to copy, the site's return could not help. | Reading | After 10 s without a commit the primary calls a cold start that names the site. |
 
-Each has a story in the simulator, and a planted bug that fails it. The seeds found no fault in the rules. All their failures were the new oracle's own, but for one:
+Each has a story in the simulator, and a planted bug that fails it. Over 35,000 seeds, three quarters of them with `-focus fences`, found no fault in the rules. All their failures were the new oracle's own, but for one:
 when sites were lost during a run's set-up, the group was down for 24 s, and a consumer's doubled patience then passed the limit on readers that stand still. Sites are now lost only with the other faults.
 
 One gain was not planned. After a fence of two, each of the other three has every write. So a third death needs only `replace`, where it needed a salvage.
