@@ -33,7 +33,7 @@ var (
 	cores   = flag.String("cores", "0-3 4-7 8-19 20-31", "of group 0, group 1, the edges and the load")
 	from    = flag.Duration("from", 8*time.Second, "when the broadcast begins, in the drill's time")
 	until   = flag.Duration("until", 20*time.Second, "when the measurement ends")
-	profile = flag.String("profile", "", "a `file` for the first edge's profile of the broadcast's first 4 s")
+	profile = flag.String("profile", "", "the `prefix` of files for the edges' profiles, from the broadcast's second second to its fifth")
 )
 
 func main() {
@@ -75,7 +75,9 @@ func run() error {
 	for _, at := range []time.Duration{*from / 3, *from, *until} {
 		time.Sleep(time.Until(began.Add(at)))
 		if samples = append(samples, takeSample(c)); at == *from && *profile != "" {
-			go saveProfile(c.Config.Edges[0].Metrics, *profile)
+			for i, e := range c.Config.Edges {
+				go saveProfile(e.Metrics, fmt.Sprint(*profile, i))
+			}
 		}
 	}
 	probes.stop()

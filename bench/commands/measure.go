@@ -124,6 +124,7 @@ func (p *probes) between(group int, from, until time.Time) (took []time.Duration
 }
 
 func saveProfile(metrics, file string) {
+	time.Sleep(time.Second)
 	response, err := http.Get("http://" + metrics + "/debug/pprof/profile?seconds=4")
 	if err != nil {
 		log.Print(err)
