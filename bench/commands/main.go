@@ -1,7 +1,7 @@
 //go:build linux
 
 // Command commands measures what a broadcast costs a cluster, and its other writers. It starts two groups with each role
-// on cores of its own, and runs a drill against them while a further gateway writes to each group 50 times a second.
+// on cores of its own, and runs a drill against them while further gateways write to each group, and get urgent commands.
 // The arguments after the flags are the drill's. run.sh has the usual ones.
 package main
 

@@ -15,7 +15,9 @@ import (
 const (
 	// While parts wait and the backlog is under half of reads.LongBacklog, each tick multiplies the inflow by inflowGrowth.
 	// Otherwise it falls by inflowDecay, down to the rate of wake-ups.
-	inflowGrowth, inflowDecay = 1.2, 0.95
+	inflowGrowth, inflowDecay = 1.2, 0.97
+	// While there has lately been any backlog, it grows only by waryGrowth. The feed may be slow to show what has passed.
+	waryGrowth = 1.03
 	// The inflow's worth of inflowBurst may pass at once.
 	inflowBurst = 5 * TickInterval
 	// A command for at most fewRecipients need not wait, unless such commands have overdrawn the credit by a part, or a second.
@@ -31,10 +33,10 @@ const WhyPutOff = "the gateways cannot take commands any faster"
 
 // A partGate lets the parts of fleet commands pass at about the rate at which their recipients can be woken.
 type partGate struct {
-	backlog  reads.Backlog // zero, which leaves the gate open, until the host has given one
-	inflow   float64       // recipients a second, while nothing waits to be woken
-	credit   float64       // recipients
-	tickedAt time.Duration
+	backlog             reads.Backlog // zero, which leaves the gate open, until the host has given one
+	inflow              float64       // recipients a second, while nothing waits to be woken
+	credit              float64       // recipients
+	tickedAt, waryUntil time.Duration
 
 	held      []*command // those of the shortest lists first, and otherwise the oldest
 	heldBytes int
@@ -64,10 +66,16 @@ func (c *Core) SetBacklog(now time.Duration, backlog reads.Backlog) {
 
 func (g *partGate) earn(now time.Duration, backlog reads.Backlog) {
 	room := max(0, 1-float64(backlog.Takes)/float64(reads.LongBacklog))
-	if len(g.held) > 0 && room > 0.5 {
-		g.inflow *= inflowGrowth
-	} else {
+	if backlog.Takes > 0 {
+		g.waryUntil = now + reads.LongBacklog
+	}
+	switch {
+	case len(g.held) == 0 || room <= 0.5:
 		g.inflow *= inflowDecay
+	case now < g.waryUntil:
+		g.inflow *= waryGrowth
+	default:
+		g.inflow *= inflowGrowth
 	}
 	g.inflow = max(g.inflow, backlog.Rate)
 	g.credit = min(g.credit+g.inflow*room*(now-g.tickedAt).Seconds(), 1+g.inflow*room*inflowBurst.Seconds())

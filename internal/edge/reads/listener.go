@@ -55,11 +55,13 @@ type registered struct {
 	lead   *lead // nil unless its record may be brought
 	stem   *stem // nil once its wake-up is to end it
 
-	previous, next  *registered // of the same prefix, until it is woken
-	older           *registered // of the same credential
-	news            wire.News   // with which it was woken, or is to be
-	due             time.Duration
-	timer           int32 // its place in listeners.timers
+	previous, next  *registered   // of the same prefix, until it is woken
+	older           *registered   // of the same credential
+	news            wire.News     // with which it was woken, or is to be
+	ends            time.Duration // unless it is woken
+	due             time.Duration // when its timer is looked at, which may be sooner
+	repeatAt        time.Duration // when its wake-up is next repeated, or 0
+	timer           int32         // its place in listeners.timers
 	id              uint32
 	copies          uint8 // of the news, so far
 	wakeUps         uint8 // that it has outlasted
@@ -73,6 +75,7 @@ type listeners struct {
 	byReader map[uint64]*registered // the newest
 	timers   listenerTimers         // has them all
 	held     fifo[heldWakeUp]
+	repeats  [len(wakeGaps)]fifo[repeat] // by the gap that each waits out
 	leads    int
 	closed   bool // see Dismiss
 }
@@ -81,23 +84,27 @@ type listeners struct {
 func (c *Core) Listen(now time.Duration, r *Registration, waker Waker) {
 	defer c.begin(now)()
 	ls := &c.listeners
-	ls.makeWay(r.Reader, r.ID)
-	if ls.closed || c.replicas.CutOff || r.OneGroup && isDivided(c.groups, []byte(r.Prefix)) {
-		waker.Tell(wire.News{Result: wire.RetryLater})
+	var s *stem
+	refusal := wire.RetryLater
+	if !ls.closed && !c.replicas.CutOff && (!r.OneGroup || !isDivided(c.groups, []byte(r.Prefix))) {
+		s, refusal = c.stemFor(r.Prefix, r.Stem), wire.Refused
+	}
+	replaced := ls.makeWay(r.Reader, r.ID)
+	if s == nil || replaced == nil && len(ls.timers) >= maxListeners {
+		if waker.Tell(wire.News{Result: refusal}); replaced != nil {
+			ls.remove(replaced)
+		}
 		return
 	}
-	s := c.stemFor(r.Prefix, r.Stem)
-	if s == nil || len(ls.timers) >= maxListeners {
-		waker.Tell(wire.News{Result: wire.Refused})
-		return
-	}
-	l := &registered{reader: r.Reader, id: r.ID, prefix: r.Prefix, after: r.After, waker: waker, reliable: r.Reliable, quiet: r.Quiet, stem: s, due: now + min(r.Lasts, wire.MaxListen)}
+	l := ls.add(registered{
+		reader: r.Reader, id: r.ID, prefix: r.Prefix, after: r.After, waker: waker, reliable: r.Reliable, quiet: r.Quiet, standby: r.Standby,
+		stem: s, ends: now + min(r.Lasts, wire.MaxListen),
+	}, replaced)
 	// A revocation that has overtaken the request would never end a lead.
-	if l.standby = r.Standby; r.Lead.Bringer != nil && r.Lead.Revocations >= c.replicas.Revocations {
+	if r.Lead.Bringer != nil && r.Lead.Revocations >= c.replicas.Revocations {
 		l.lead = &lead{Lead: r.Lead, listener: l, core: c, registeredAt: now, oneGroup: r.OneGroup}
 		ls.leads++
 	}
-	ls.add(l)
 	s.audience, c.stems.audience = max(s.audience, s.listeners), max(c.stems.audience, len(ls.timers))
 	if s.from != 0 {
 		c.answerListener(l)
@@ -139,7 +146,7 @@ func (ls *listeners) find(reader uint64, id uint32) *registered {
 func (c *Core) answerListener(l *registered) {
 	newest, bound := c.board.find(l.stem, []byte(l.prefix))
 	m := wire.News{Result: wire.OK, Newest: max(newest, bound), Seen: newest > bound}
-	m.Registered = m.Newest <= l.after && c.now < l.due
+	m.Registered = m.Newest <= l.after && c.now < l.ends
 	switch {
 	case l.quiet && m.Registered:
 	case l.quiet:
@@ -213,11 +220,6 @@ func (c *Core) repeatNews(l *registered) {
 	c.repeatLater(l)
 }
 
-func (c *Core) repeatLater(l *registered) {
-	l.due, l.copies, l.news.MayBeQuiet = c.now+wakeGaps[l.copies], l.copies+1, false
-	heap.Fix(&c.listeners.timers, int(l.timer))
-}
-
 // tendListeners repeats wake-ups, and ends the registrations whose time is up or whose credentials were revoked.
 func (c *Core) tendListeners(revoked []uint64) {
 	ls := &c.listeners
@@ -226,41 +228,53 @@ func (c *Core) tendListeners(revoked []uint64) {
 			c.wakeListener(l, wire.News{Result: wire.OK}) // its next request shows whether its own certificate is meant
 		}
 	}
-	for len(ls.timers) > 0 && ls.timers[0].due <= c.now {
-		if l := ls.timers[0]; l.stem == nil {
-			c.repeatNews(l)
-		} else {
-			l.waker.Tell(wire.News{Result: wire.OK})
-			ls.remove(l)
-		}
-	}
+	c.runListenerTimers()
 }
 
-// makeWay removes the registration that a new one replaces, if any.
-func (ls *listeners) makeWay(reader uint64, id uint32) {
+// makeWay ends the registration that a new one replaces, if any. If that has the same id, it is
+// returned, and must be given to add or remove.
+func (ls *listeners) makeWay(reader uint64, id uint32) (replaced *registered) {
 	count := 0
 	for l := ls.byReader[reader]; l != nil; l = l.older {
-		if count++; l.id == id || count == maxOwnListeners {
-			if l.id != id {
-				l.waker.Tell(wire.News{Result: wire.RetryLater})
-			}
+		if count++; l.id == id {
+			ls.silence(l)
+			return l
+		} else if count == maxOwnListeners {
+			l.waker.Tell(wire.News{Result: wire.RetryLater})
 			ls.remove(l)
-			return
 		}
 	}
+	return nil
 }
 
-func (ls *listeners) add(l *registered) {
+// add returns the listener for a registration: the one that it replaces, or a new one.
+func (ls *listeners) add(fresh registered, replaced *registered) (l *registered) {
 	if ls.byPrefix == nil {
 		ls.byPrefix, ls.byReader = map[string]*registered{}, map[uint64]*registered{}
+	}
+	if l = replaced; l == nil {
+		l = new(fresh)
+		l.due, l.older, ls.byReader[l.reader] = l.ends, ls.byReader[l.reader], l
+		heap.Push(&ls.timers, l)
+	} else {
+		fresh.due, fresh.older, fresh.timer = l.due, l.older, l.timer
+		if *l = fresh; l.ends < l.due {
+			ls.setDue(l, l.ends)
+		}
 	}
 	if l.next = ls.byPrefix[l.prefix]; l.next != nil {
 		l.next.previous = l
 	}
-	l.older = ls.byReader[l.reader]
-	ls.byPrefix[l.prefix], ls.byReader[l.reader] = l, l
+	ls.byPrefix[l.prefix] = l
 	l.stem.listeners++
-	heap.Push(&ls.timers, l)
+	return l
+}
+
+// silence sees to it that a listener is told nothing more.
+func (ls *listeners) silence(l *registered) {
+	ls.stopWaiting(l)
+	ls.endLead(l)
+	l.owed, l.repeatAt = false, 0
 }
 
 func (ls *listeners) stopWaiting(l *registered) {
@@ -282,9 +296,7 @@ func (ls *listeners) stopWaiting(l *registered) {
 }
 
 func (ls *listeners) remove(l *registered) {
-	ls.stopWaiting(l)
-	ls.endLead(l)
-	l.owed = false
+	ls.silence(l)
 	heap.Remove(&ls.timers, int(l.timer))
 	switch newer := ls.byReader[l.reader]; {
 	case newer != l:
@@ -313,26 +325,4 @@ func (ls *listeners) of(s *stem) (found []*registered) {
 		}
 	}
 	return found
-}
-
-// listenerTimers is a heap by when each listener is next due.
-type listenerTimers []*registered
-
-func (t listenerTimers) Len() int           { return len(t) }
-func (t listenerTimers) Less(i, j int) bool { return t[i].due < t[j].due }
-
-func (t listenerTimers) Swap(i, j int) {
-	t[i], t[j] = t[j], t[i]
-	t[i].timer, t[j].timer = int32(i), int32(j)
-}
-
-func (t *listenerTimers) Push(x any) {
-	l := x.(*registered)
-	l.timer, *t = int32(len(*t)), append(*t, l)
-}
-
-func (t *listenerTimers) Pop() any {
-	last := len(*t) - 1
-	(*t)[last], *t = nil, (*t)[:last]
-	return nil
 }

@@ -114,6 +114,9 @@ func (c *Core) sendWakeUps() {
 // Backlog describes the wake-ups that wait. The host gives it to the edge's own core after each Tick.
 func (c *Core) Backlog() Backlog {
 	b := Backlog{Takes: c.wakeRate.takes(c.wakeQueue.count), Rate: c.wakeRate.perSecond}
+	if c.stems.watched.Len() > 0 { // what the feed has yet to bring waits too, but a feed that is down must stop no sender
+		b.Takes += min(c.now-c.stems.currentAt, LongBacklog*3/4)
+	}
 	if b.Takes >= LongBacklog {
 		b.Flows = make(map[uint64]bool, len(c.wakeQueue.flows))
 		for key, f := range c.wakeQueue.flows {

@@ -12,7 +12,7 @@ var sleepBugs = []bug{
 	{"sleep: an edge speaks for the time before it watched", "internal/edge/reads/board.go", "max(s.from, b.forgotten)", "max(min(s.from, 1), b.forgotten)"},
 	{"sleep: a gateway is given only its newest command", "internal/edge/reads/excerpt.go", "rest[0]), previous", "rest[0]), previous&0"},
 	{"sleep: a gateway registers at two edges", "internal/gateway/listen/listen.go", "posts = 3", "posts = 2"},
-	{"sleep: a listener that is behind is registered", edgeListener, "m.Newest <= l.after && c.now < l.due", "c.now < l.due"},
+	{"sleep: a listener that is behind is registered", edgeListener, "m.Newest <= l.after && c.now < l.ends", "c.now < l.ends"},
 	{"pacing: the last wake-up of a queue is dropped", edgeWakeQueue, "q.count == 1 {", "q.count <= 2 {"},
 	{"pacing: a flow that has had its turn gets no other", edgeWakeQueue, "		s := f.waiting.pop()\n", "		s := f.waiting.pop()\n		q.count, f.waiting = q.count-len(f.waiting), nil\n"},
 	{"pacing: a wake-up that waits is not told of a newer record", edgeListener, "	l.news, l.owed = news, true", "	if !l.owed {\n		l.news, l.owed = news, true\n	}"},
