@@ -17,8 +17,15 @@ var sleepBugs = []bug{
 	{"pacing: a flow that has had its turn gets no other", edgeWakeQueue, "		s := f.waiting.pop()\n", "		s := f.waiting.pop()\n		q.count, f.waiting = q.count-len(f.waiting), nil\n"},
 	{"pacing: a wake-up that waits is not told of a newer record", edgeListener, "	l.news, l.owed = news, true", "	if !l.owed {\n		l.news, l.owed = news, true\n	}"},
 	{"pacing: a standby's wake-up is never queued", edgeLead, "h.listener.owed {", "h.listener.owed && false {"},
-	{"pacing: a reader's turn does not wake it", "internal/edge/reads/subscription.go", "if r.owed = false; owed {", "if r.owed = false; owed && false {"},
-	{"lead: a standby that is told of one record forgets the next", edgeLead, "l.owed = l.owed && l.news.Newest > l.after", "l.owed = false"},
-	{"lead: the time since the registration counts twice towards a command's life", edgeLead, "own.registeredAt+waited/driftShare)", "own.registeredAt-waited)"},
 	{"lead: a command is brought from beyond the gateway's place", edgeLead, "request.SetPlace(own.Place)", "request.SetPlace(own.Place.At(l.news.Newest - 1))"},
+}
+
+// sleepUnitBugs need a reader that never asks again, or a rare order of events.
+var sleepUnitBugs = map[bug][]string{
+	{"pacing: a reader's turn does not wake it", "internal/edge/reads/subscription.go", "if r.owed = false; owed {", "if r.owed = false; owed && false {"}: unitTest(
+		"edge/reads", "TestGatewaysThatWaitInAReadTakeTheirTurns"),
+	{"lead: a standby that is told of one record forgets the next", edgeLead, "l.owed = l.owed && l.news.Newest > l.after", "l.owed = false"}: unitTest(
+		"edge/reads", "TestAStandbyWakesItsGatewayUnless"),
+	{"lead: the time since the registration counts twice towards a command's life", edgeLead, "own.registeredAt+waited/driftShare)", "own.registeredAt-waited)"}: unitTest(
+		"edge/reads", "TestABroughtCommandsLifeCounts"),
 }
