@@ -247,7 +247,7 @@ func (c *Core) accept(now time.Duration, conn *Conn, r *Request, asker Asker) Ou
 		return Outcome{Pause: commandCost, Backlog: true}
 	}
 	if cmd := c.commands.accept(conn, r, asker); cmd.bulk {
-		c.takePart(now, cmd)
+		c.takePart(now, cmd, r.fleet.flow)
 	} else {
 		c.sequencer.take(now, cmd)
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"corvale.example/harrowgate/internal/edge/reads"
 	"corvale.example/harrowgate/internal/edge/uplink"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -18,6 +19,7 @@ type fleetRequest struct {
 	topics string      // of a part, a prefix of them all
 	denial string      // why its sender may not make it, or ""
 	format wire.Format // that it needs
+	flow   uint64      // of its wake-ups
 }
 
 // SetFleet makes r a request about a fleet command.
@@ -34,7 +36,7 @@ func (r *Request) parseFleet(id *Identity) error {
 	}
 	r.summary = summary{kind: wire.KindFleet, id: m.Token, bulk: m.Op == wire.FleetSend}
 	r.recipients, r.listed = m.Part.Count, uint16(min(m.Part.Total, wire.MaxPartRecipients+1))
-	r.fleet = &fleetRequest{topics: string(m.Part.Topic.Before), format: m.Format()}
+	r.fleet = &fleetRequest{topics: string(m.Part.Topic.Before), format: m.Format(), flow: reads.FlowOf([]byte(id.Name), m.Headers)}
 	switch {
 	case m.Op == wire.FleetSend && id.Role != Gateway:
 		r.fleet.denial = fmt.Sprintf("only a gateway may send a command, and %q has the role %s", id.Name, id.Role)

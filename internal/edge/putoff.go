@@ -13,11 +13,14 @@ import (
 // the read side, and senders are put off while that backlog is long. A sender of separate writes is told to retry (shed.go).
 // One of a fleet command may have 30,000 recipients under way before the first is in the backlog, so its parts wait here for their turn.
 const (
-	// While parts wait and the backlog is under half of reads.LongBacklog, each tick multiplies the inflow by inflowGrowth.
+	// While parts wait for credit and the backlog is under half of reads.LongBacklog, each tick multiplies the inflow by inflowGrowth.
 	// Otherwise it falls by inflowDecay, down to the rate of wake-ups.
 	inflowGrowth, inflowDecay = 1.2, 0.97
 	// While there has lately been any backlog, it grows only by waryGrowth. The feed may be slow to show what has passed.
 	waryGrowth = 1.03
+	// A command whose own wake-ups wait for half of reads.LongBacklog gets no further part. So senders at all edges
+	// get equal shares, as their flows do. The others always get leastShare of the rate, in case only this edge is slow.
+	leastShare = 0.25
 	// The inflow's worth of inflowBurst may pass at once.
 	inflowBurst = 5 * TickInterval
 	// A command for at most fewRecipients need not wait, unless such commands have overdrawn the credit by a part, or a second.
@@ -38,20 +41,26 @@ type partGate struct {
 	credit              float64       // recipients
 	tickedAt, waryUntil time.Duration
 
-	held      []*command // those of the shortest lists first, and otherwise the oldest
+	held      []part // those of the shortest lists first, and otherwise the oldest
 	heldBytes int
+}
+
+type part struct {
+	*command
+	flow uint64 // as in reads.Backlog
 }
 
 // SetBacklog takes the read side's, in each TickInterval.
 func (c *Core) SetBacklog(now time.Duration, backlog reads.Backlog) {
 	g := &c.commands.parts
 	g.earn(now, backlog)
-	g.held = slices.DeleteFunc(g.held, func(cmd *command) bool {
+	g.held = slices.DeleteFunc(g.held, func(p part) bool {
+		cmd := p.command
 		switch {
 		case cmd.abandoned():
 			g.heldBytes -= cmd.size
 			c.commands.finish(cmd)
-		case g.admits(cmd):
+		case g.admits(p):
 			g.heldBytes -= cmd.size
 			c.sequencer.take(now, cmd)
 		case now-cmd.arrived >= longestHold:
@@ -70,7 +79,7 @@ func (g *partGate) earn(now time.Duration, backlog reads.Backlog) {
 		g.waryUntil = now + reads.LongBacklog
 	}
 	switch {
-	case len(g.held) == 0 || room <= 0.5:
+	case len(g.held) == 0 || room <= 0.5 || g.credit > 1:
 		g.inflow *= inflowDecay
 	case now < g.waryUntil:
 		g.inflow *= waryGrowth
@@ -78,16 +87,18 @@ func (g *partGate) earn(now time.Duration, backlog reads.Backlog) {
 		g.inflow *= inflowGrowth
 	}
 	g.inflow = max(g.inflow, backlog.Rate)
-	g.credit = min(g.credit+g.inflow*room*(now-g.tickedAt).Seconds(), 1+g.inflow*room*inflowBurst.Seconds())
+	allowed := max(g.inflow*room, backlog.Rate*leastShare)
+	g.credit = min(g.credit+allowed*(now-g.tickedAt).Seconds(), 1+allowed*inflowBurst.Seconds())
 	g.backlog, g.tickedAt = backlog, now
 }
 
 // admits charges for a part, if it may pass.
-func (g *partGate) admits(cmd *command) bool {
+func (g *partGate) admits(cmd part) bool {
 	if g.backlog.Rate == 0 {
 		return true
 	}
-	admitted := g.credit > 1 || cmd.listed <= fewRecipients && g.credit > -min(2*wire.MaxPartRecipients, g.backlog.Rate)
+	admitted := g.credit > 1 && g.backlog.Wait(cmd.flow) < reads.LongBacklog/2 ||
+		cmd.listed <= fewRecipients && g.credit > -min(2*wire.MaxPartRecipients, g.backlog.Rate)
 	if admitted {
 		g.credit -= float64(cmd.recipients)
 	}
@@ -95,16 +106,16 @@ func (g *partGate) admits(cmd *command) bool {
 }
 
 // takePart passes a part on, now or later, or puts it off.
-func (c *Core) takePart(now time.Duration, cmd *command) {
+func (c *Core) takePart(now time.Duration, cmd *command, flow uint64) {
 	switch g := &c.commands.parts; {
-	case (len(g.held) == 0 || cmd.listed < g.held[0].listed) && g.admits(cmd):
+	case (len(g.held) == 0 || cmd.listed < g.held[0].listed) && g.admits(part{cmd, flow}):
 		c.sequencer.take(now, cmd)
 	case g.heldBytes+cmd.size > maxHeldBytes:
 		c.putOffPart(cmd)
 	default:
 		cmd.body, cmd.arrived = slices.Clone(cmd.body), now
-		at, _ := slices.BinarySearchFunc(g.held, cmd.listed+1, func(held *command, listed uint16) int { return cmp.Compare(held.listed, listed) })
-		g.held, g.heldBytes = slices.Insert(g.held, at, cmd), g.heldBytes+cmd.size
+		at, _ := slices.BinarySearchFunc(g.held, cmd.listed+1, func(held part, listed uint16) int { return cmp.Compare(held.listed, listed) })
+		g.held, g.heldBytes = slices.Insert(g.held, at, part{cmd, flow}), g.heldBytes+cmd.size
 	}
 }
 
@@ -118,8 +129,8 @@ func (c *Core) putOffPart(cmd *command) {
 // releaseParts passes on all that wait.
 func (c *Core) releaseParts(now time.Duration) {
 	g := &c.commands.parts
-	for _, cmd := range g.held {
-		c.sequencer.take(now, cmd)
+	for _, p := range g.held {
+		c.sequencer.take(now, p.command)
 	}
 	g.held, g.heldBytes = nil, 0
 }

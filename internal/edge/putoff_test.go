@@ -42,11 +42,35 @@ func (c *client) putOff() (count int) {
 	return count
 }
 
+// withFlows adds the wake-ups of some senders' commands, in equal shares.
+func withFlows(b reads.Backlog, id string, senders ...string) reads.Backlog {
+	b.Flows = map[uint64]int{}
+	for _, sender := range senders {
+		b.Flows[reads.FlowOf([]byte(sender), wire.Headers(nil).Add([]byte(wire.CommandHeader), []byte(id)))] = int(b.Takes.Seconds()*b.Rate) / len(senders)
+	}
+	return b
+}
+
+func TestASenderWithNothingInTheBacklogGoesOnWhileOneThatFillsItWaits(t *testing.T) {
+	t.Parallel()
+	w, backlog := newWorld(t, 8, Config{}), withFlows(reads.Backlog{Takes: 2 * reads.LongBacklog, Rate: 20_480}, "shed", "a")
+	w.passWith(time.Second, backlog)
+	a, b := w.sender("a"), w.sender("b")
+	a.sendFleet("shed", 32*wire.MaxPartRecipients)
+	b.sendFleet("shed", 32*wire.MaxPartRecipients)
+	if w.passWith(time.Second/2, backlog); len(a.frames) > 0 || len(b.frames) != 3 {
+		t.Errorf("in half a second they have %d and %d parts stored", len(a.frames), len(b.frames))
+	}
+}
+
 func TestPartsPassAtTheRateOfWakeUpsWhileThoseWaitAndQuicklyOtherwise(t *testing.T) {
 	t.Parallel()
 	const parts, rate = 64, 20_480
 	for takes, want := range map[time.Duration][2]int{0: {parts, parts}, reads.LongBacklog / 2: {4, 7}, reads.LongBacklog: {0, 0}} {
 		w, backlog := newWorld(t, 8, Config{}), reads.Backlog{Takes: takes, Rate: rate}
+		if takes == reads.LongBacklog {
+			backlog = withFlows(backlog, "shed", "a", "b")
+		}
 		w.passWith(time.Second, backlog)
 		a, b := w.sender("a"), w.sender("b")
 		a.sendFleet("shed", parts/2*wire.MaxPartRecipients)
@@ -68,14 +92,14 @@ func TestASmallCommandPassesALargeOneOfTheSameSender(t *testing.T) {
 	w, long := newWorld(t, 8, Config{}), reads.Backlog{Takes: reads.LongBacklog, Rate: 8000}
 	w.passWith(time.Second, long)
 	large, middling, small := w.sender("room"), w.sender("room"), w.sender("room")
-	large.sendFleet("large", 32*wire.MaxPartRecipients)
+	large.sendFleet("large", 32*wire.MaxPartRecipients) // its first part takes all the credit
 	middling.sendFleet("middling", 500)
 	small.sendFleet("small", 1)
-	if w.settle(); len(small.frames) != 1 || len(middling.frames)+len(large.frames) > 0 {
+	if w.settle(); len(small.frames) != 1 || len(middling.frames) > 0 || len(large.frames) != 1 {
 		t.Fatalf("they have %d, %d and %d answers", len(large.frames), len(middling.frames), len(small.frames))
 	}
-	if w.passWith(2*TickInterval, reads.Backlog{Takes: reads.LongBacklog * 3 / 4, Rate: 8000}); len(middling.frames) != 1 || len(large.frames) > 0 {
-		t.Errorf("once there is room they have %d and %d answers", len(large.frames), len(middling.frames))
+	if w.passWith(time.Second/2, long); len(middling.frames) != 1 || len(large.frames) != 1 {
+		t.Errorf("once there is credit they have %d and %d answers", len(large.frames), len(middling.frames))
 	}
 }
 
@@ -83,7 +107,7 @@ func TestOnlyTheWriterWhoseCommandsWaitIsPutOff(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 8, Config{})
 	room, meter := w.registered("room"), w.registered("meter")
-	w.core.SetBacklog(w.now, reads.Backlog{Takes: reads.LongBacklog, Rate: 8000, Flows: map[uint64]bool{reads.FlowOfWrites([]byte("room")): true}})
+	w.core.SetBacklog(w.now, reads.Backlog{Takes: reads.LongBacklog, Rate: 8000, Flows: map[uint64]int{reads.FlowOf([]byte("room"), nil): 4000}})
 	room.submit(1)
 	meter.submit(1)
 	w.settle()

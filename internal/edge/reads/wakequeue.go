@@ -20,25 +20,31 @@ const (
 type Backlog struct {
 	Takes time.Duration // to send them all
 	Rate  float64       // a second
-	// Flows says which have some waiting, if that takes LongBacklog or more.
-	Flows map[uint64]bool
+	// Flows has how many wait in each flow, unless all together take under an eighth of LongBacklog.
+	Flows map[uint64]int
 }
 
 // PutsOff reports whether the backlog is long, and has wake-ups for a credential's writes.
 func (b *Backlog) PutsOff(credential []byte) bool {
-	return b.Flows != nil && b.Flows[FlowOfWrites(credential)]
+	return b.Takes >= LongBacklog && b.Flows[FlowOf(credential, nil)] > 0
 }
 
-// flowOf names the wake-ups that wait in one line: those of a fleet command, or of a credential's other writes.
+// Wait returns the most that a further wake-up of a flow would wait, as long as no other flow begins.
+func (b *Backlog) Wait(flow uint64) time.Duration {
+	return min(b.Takes, time.Duration(float64(b.Flows[flow]*len(b.Flows))/b.Rate*float64(time.Second)))
+}
+
+// FlowOf names the wake-ups that wait in one line: those of the fleet command with these headers, or with none a credential's other writes.
+func FlowOf(credential []byte, command wire.Headers) uint64 {
+	return xxh3.Hash(credential) ^ xxh3.Hash(command)
+}
+
 func flowOf(r *wire.Record) uint64 {
 	if r.IsFleetCommand() {
-		return xxh3.Hash(r.Credential) ^ xxh3.Hash(r.Headers)
+		return FlowOf(r.Credential, r.Headers)
 	}
-	return FlowOfWrites(r.Credential)
+	return FlowOf(r.Credential, nil)
 }
-
-// FlowOfWrites names the latter.
-func FlowOfWrites(credential []byte) uint64 { return xxh3.Hash(credential) }
 
 // A sleeping is a listener or a reader that may be owed a wake-up. It can be in several flows, and the first to reach it wakes it.
 type sleeping interface {
@@ -117,10 +123,12 @@ func (c *Core) Backlog() Backlog {
 	if c.stems.watched.Len() > 0 { // what the feed has yet to bring waits too, but a feed that is down must stop no sender
 		b.Takes += min(c.now-c.stems.currentAt, LongBacklog*3/4)
 	}
-	if b.Takes >= LongBacklog {
-		b.Flows = make(map[uint64]bool, len(c.wakeQueue.flows))
+	if b.Takes >= LongBacklog/8 {
+		b.Flows = make(map[uint64]int, len(c.wakeQueue.flows))
 		for key, f := range c.wakeQueue.flows {
-			b.Flows[key] = len(f.waiting) > 0
+			if len(f.waiting) > 0 {
+				b.Flows[key] = len(f.waiting)
+			}
 		}
 	}
 	return b

@@ -13,7 +13,7 @@ const (
 	// The trips of each rateReview change the rate once.
 	rateReview = 50 * time.Millisecond
 	// A trip is late if it takes tripSlack more than usual, and half as long again. It is prompt within promptShare of that slack.
-	tripSlack, promptShare = 10 * time.Millisecond, 0.4
+	tripSlack, promptShare = 25 * time.Millisecond, 0.5
 	// Gateways answer only after a round trip, so trips show the rate of up to echoReviews ago. Late ones in two
 	// reviews in a row cut the rate to rateCut of that. One alone only brakes, since a disk may have paused.
 	echoReviews, rateCut = 4, 0.9
@@ -23,6 +23,10 @@ const (
 	drainTime = time.Second
 	// Each review with prompt trips lets the rate grow by growthStep more than the last, up to mostGrowth. Others allow wary growth.
 	growthStep, mostGrowth, waryGrowth = 0.004, 0.12, 0.01
+	// It rises by at most mostRise, since the higher it is, the more an excess costs others.
+	mostRise = 2500
+	// For limitKnown after a cut, the rate is near the cluster's limit, and grows by at most laterGrowth.
+	limitKnown, laterGrowth = 3 * time.Second, 0.03
 	// While no wake-up waits, each review takes the rate by one part in idleParts back to the first.
 	idleParts = 64
 )
@@ -98,8 +102,10 @@ func (w *wakeRate) review(now time.Duration) {
 	case w.lateness <= 1:
 		if w.growth = min(w.growth+growthStep, mostGrowth); w.lateness > promptShare {
 			w.growth = min(w.growth, waryGrowth)
+		} else if w.cutAt != 0 && now-w.cutAt < limitKnown {
+			w.growth = min(w.growth, laterGrowth)
 		}
-		w.perSecond = min(w.perSecond*(1+w.growth), w.most)
+		w.perSecond = min(w.perSecond+min(w.perSecond*w.growth, mostRise), w.most)
 	case wasLate && now-w.cutAt >= echoReviews*rateReview:
 		w.perSecond, w.growth, w.cutAt = max(w.least(), min(w.perSecond, w.past[0])*rateCut), 0, now
 	}
