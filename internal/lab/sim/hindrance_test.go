@@ -232,7 +232,7 @@ func TestAPrimaryThatIsHinderedAgainAndAgainStillResignsInTime(t *testing.T) {
 func TestDipsOfAllLinksInAShortageDoNotKeepChangingThePrimary(t *testing.T) {
 	slow.Skip(t)
 	t.Parallel()
-	for _, dip := range []time.Duration{150 * ms, 200 * ms, 250 * ms} {
+	for _, dip := range []time.Duration{250 * ms, 500 * ms, 750 * ms} {
 		script(t, busyPlan(), func(w *World, _ []*machine) {
 			w.feed(4)
 			w.narrowAll(feedRate / 2)
@@ -248,10 +248,12 @@ func TestDipsOfAllLinksInAShortageDoNotKeepChangingThePrimary(t *testing.T) {
 				}
 			})
 			for range 30 {
-				w.narrowAll(feedRate / 16)
-				w.runFor(dip)
-				w.narrowAll(feedRate / 2)
-				w.runFor(2*time.Second - dip)
+				// Lowering the links' rate would slow a burst that is sent in the dip for long after it.
+				for i := range w.machines {
+					n := &w.network
+					n.out[i], n.in[i] = max(n.out[i], w.now)+dip, max(n.in[i], w.now)+dip
+				}
+				w.runFor(2 * time.Second)
 			}
 			w.expect(hindered == 0, fmt.Sprintf("no primary gave way for its paths, but %d did", hindered))
 		})
