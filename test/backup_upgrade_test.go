@@ -146,3 +146,40 @@ func (r release) launchStandby(t *testing.T, out string) (west *cluster) {
 	t.Cleanup(func() { west.must(west.Close()) })
 	return west
 }
+
+// Neither an edge nor a replica whose store is lost has an error that shows its release.
+func TestAStandbyIsNotPromotedWithANodeThatCannotReadItsLog(t *testing.T) {
+	release := buildRelease(t, releases.Format6)
+	west, copied, stored := release.leaveStandbyBehind(t)
+	runAs := func(binary string, nodes ...*local.Node) {
+		for _, n := range nodes {
+			n.Command[0] = binary
+			west.must(n.Kill(), n.Start())
+		}
+	}
+	refuses := func(name string) {
+		west.eventually("the standby's status names "+name, func() error {
+			_, err := west.tryCommand("standby", "status")
+			return mentions(fmt.Sprint(err), listOf(name+": its release cannot read the log's format 7"))
+		})
+		west.commandFails(argv("promote --rehearsal"), "the log is in format 7", "on "+name)
+	}
+	for _, r := range west.Replicas {
+		runAs(localtest.Binary(t), r.Node)
+	}
+	refuses("edge-100")
+
+	runAs(localtest.Binary(t), west.Edges[0])
+	west.awaitStandby(copied)
+	last := west.Replicas[2].Node
+	west.must(last.Kill())
+	west.command(argv("promote --rehearsal"))
+	west.expectSorted("t", stored)
+
+	last.Command[0] = release.binary
+	west.must(last.Start())
+	west.eventually("a repeat refuses the old replica", func() error {
+		_, err := west.tryCommand("promote", "--rehearsal")
+		return mentions(fmt.Sprint(err), listOf("the log is in format 7", "on replica-2"))
+	})
+}

@@ -94,7 +94,7 @@ func (c *cluster) awaitCopies() {
 		s.Survey(c.ctx())
 		for _, n := range s.Nodes {
 			if !n.Ready && n.Grafted == nil {
-				return fmt.Errorf("%s: %s", n.Name, n.Problem())
+				return fmt.Errorf("%s: %s", n.Name, s.Problem(n))
 			}
 		}
 		return nil

@@ -45,6 +45,8 @@ type Settings struct {
 // A misfitError says that a store holds a backup which a writer's Settings do not fit.
 type misfitError struct{ error }
 
+func (e misfitError) Unwrap() error { return e.error }
+
 // A Writer adds to the backup in a store. It is safe for concurrent use.
 type Writer struct {
 	store      bucket.Store

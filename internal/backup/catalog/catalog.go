@@ -149,7 +149,7 @@ func Parse(text []byte) (*Catalog, error) {
 		return nil, err
 	}
 	if c.Version != Single && c.Version != Numbered {
-		return nil, fmt.Errorf("it is of version %d, and this program reads up to version %d, so upgrade it", c.Version, Numbered)
+		return nil, fmt.Errorf("it is of version %d, and this program reads up to version %d, %w", c.Version, Numbered, wire.ErrLaterRelease)
 	}
 	if len(c.Groups) < 1 || len(c.Groups) > wire.MaxGroups || c.Map != nil && (c.Map.Roots < 1 || c.Map.Count() != len(c.Groups)) {
 		return nil, errors.New("its list of groups makes no sense")

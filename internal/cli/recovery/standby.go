@@ -89,7 +89,7 @@ It also fails if the copy of the old folder lacks credentials that were issued s
 			unlisted = c.CheckRegister(parent)
 		}
 		for _, n := range c.Nodes {
-			if problem := n.Problem(); problem != "" {
+			if problem := c.Problem(n); problem != "" {
 				err = cmp.Or(err, fmt.Errorf("%s: %s", n.Name, problem))
 			}
 		}
@@ -100,7 +100,7 @@ It also fails if the copy of the old folder lacks credentials that were issued s
 				if !n.Through.IsZero() {
 					through = n.Through.Format(catalog.TimeLayout)
 				}
-				cli.TableRow(w, n.Name, through, cmp.Or(n.Problem(), "ready"))
+				cli.TableRow(w, n.Name, through, cmp.Or(c.Problem(n), "ready"))
 			}
 		}), err, unlisted)
 	})

@@ -240,7 +240,7 @@ func (c *Cluster) Unfinished() error {
 }
 
 // Problem says why a node is not ready to take over with all but the last moments, or is empty.
-func (n *Node) Problem() string {
+func (c *Cluster) Problem(n *Node) string {
 	switch {
 	case n.Promoted:
 		return `promoted; see "harrowgate status"`
@@ -248,6 +248,8 @@ func (n *Node) Problem() string {
 		return "unreachable: " + n.Error
 	case n.Grafted != nil:
 		return "STOPPED following, for a promotion that is unfinished"
+	case n.newest() < c.format():
+		return fmt.Sprintf("its release cannot read the log's format %d, so upgrade it", c.format())
 	case n.Trouble != "":
 		return fmt.Sprintf("failing: %q", n.Trouble)
 	case !n.Ready:

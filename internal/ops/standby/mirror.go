@@ -46,6 +46,7 @@ type mirror struct {
 	interrupt  atomic.Pointer[context.CancelFunc] // ends the present round
 	heldUntil  time.Time
 	settled    bool
+	outpaced   bool         // see Standing
 	served     bool         // see salvage.ErrServed
 	toldGroups atomic.Int64 // see inquiry
 	last       lastRound
@@ -124,7 +125,7 @@ func (m *mirror) round(ctx context.Context, last vsr.Op) {
 		} else if m.rebuild != nil && m.rebuild.Broken() {
 			_ = m.close()
 		}
-		if err != nil {
+		if m.outpaced = errors.Is(err, wire.ErrLaterRelease); err != nil {
 			trouble = err.Error()
 		}
 	}
@@ -135,7 +136,7 @@ func (m *mirror) round(ctx context.Context, last vsr.Op) {
 }
 
 func (m *mirror) publish(trouble string) {
-	s := Standing{Trouble: trouble, Grafted: m.mark.Grafted, Names: m.names.Bytes(), Authorities: m.mark.Authorities}
+	s := Standing{Trouble: trouble, Outpaced: m.outpaced, Grafted: m.mark.Grafted, Names: m.names.Bytes(), Authorities: m.mark.Authorities}
 	s.Map, s.Lineup, s.Outgrown, s.Incomplete = m.groups, m.lineup, m.outgrown(), m.groups.Count() > m.mark.Groups
 	if s.Grafted != nil {
 		s.Through = s.Grafted.Time

@@ -1,11 +1,15 @@
 package standby
 
 import (
+	"errors"
 	"math"
 	"net/http"
 	"net/http/httptest"
 	"testing"
 	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 func TestAnUnknownLagIsInfinite(t *testing.T) {
@@ -22,6 +26,29 @@ func TestAFailingNodeIsNotTakenToBePromoted(t *testing.T) {
 		askAll(t.Context(), time.Minute, []*Node{n}, pathStanding, func(*Node) any { return inquiry{} })
 		if server.Close(); n.Promoted != promoted || (n.Error == "") != promoted {
 			t.Errorf("after the status %d, promoted is %v, and the error %q", code, n.Promoted, n.Error)
+		}
+	}
+}
+
+func TestAReleaseIsJudgedByWhatItsNodeSays(t *testing.T) {
+	const lost = "there is no backup in /b"
+	today := Standing{Newest: wire.LatestFormat, Head: vsr.Header{Format: uint8(wire.LatestFormat)}, Trouble: lost}
+	behind := vsr.Header{Format: uint8(wire.OldestFormat)}
+	for name, c := range map[string]struct {
+		first, second Standing
+		refused       bool
+	}{
+		"both are of today, and the store is lost": {today, today, false},
+		"one is old, and the store is lost":        {today, Standing{Head: behind, Trouble: lost}, true},
+		"an old edge":                              {today, Standing{Ready: true}, true},
+		"an old edge before the switch":            {Standing{Newest: wire.LatestFormat, Head: behind, Trouble: lost}, Standing{Ready: true}, false},
+		"old replicas have read all":               {Standing{Head: behind}, Standing{Head: behind}, false},
+		"old replicas have stopped":                {Standing{Head: behind}, Standing{Head: behind, Trouble: "any words"}, true},
+		"the backup is of a later release":         {today, Standing{Newest: wire.LatestFormat, Outpaced: true}, true},
+	} {
+		cluster := &Cluster{Nodes: []*Node{{Standing: c.first}, {Standing: c.second}}}
+		if err := errors.Join(cluster.checkFormats(), cluster.checkBackupIsRead()); (err != nil) != c.refused {
+			t.Errorf("%s: %v", name, err)
 		}
 	}
 }

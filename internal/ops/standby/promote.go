@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"corvale.example/harrowgate/internal/backup"
 	"corvale.example/harrowgate/internal/ops/config"
@@ -56,7 +55,7 @@ func (c *Cluster) Promote(ctx context.Context, parent config.Cluster, replace bo
 	case c.mark.Decided.Replaces != replace:
 		err = errors.New("this standby has already been promoted the other way, and that cannot change")
 	default:
-		err = errors.Join(c.noteLacking(c.mark.Decided.Untold), c.checkSeams())
+		err = errors.Join(c.noteLacking(c.mark.Decided.Untold), c.checkSeams(), c.checkFormats())
 	}
 	if err != nil {
 		return nil, err
@@ -68,21 +67,6 @@ func (c *Cluster) Promote(ctx context.Context, parent config.Cluster, replace bo
 		groups = append(groups, g.restored())
 	}
 	return groups, nil
-}
-
-// checkReleases refuses a standby with a replica that is too old to be promoted safely. Such a one has no pathRead,
-// while a later one objects at once to the wrong kind of order.
-func (c *Cluster) checkReleases(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, holdTimeout)
-	defer cancel()
-	for group := range c.folder.GroupCount() {
-		for _, n := range those(c.replicasOf(group), waiting) {
-			if errors.Is(n.ask(ctx, pathRead, inquiry{}, new(excerpt)), errWaiting) {
-				return fmt.Errorf("nothing was promoted: %s runs %s; upgrade the standby's nodes, and run this again", n.Name, wire.TooOld)
-			}
-		}
-	}
-	return nil
 }
 
 // noneStarted reports whether the last answers prove that no node has started. An earlier promotion then
@@ -140,7 +124,7 @@ func (c *Cluster) hold(ctx context.Context) {
 
 // decide has the replicas add the seam, and saves the outcome.
 func (c *Cluster) decide(ctx context.Context, parent config.Cluster, replace bool) error {
-	if err := c.Lacking(); err != nil {
+	if err := cmp.Or(c.checkFormats(), c.checkBackupIsRead(), c.Lacking()); err != nil {
 		return fmt.Errorf("nothing was promoted: %w", err)
 	}
 	if err := c.CheckAuthority(parent); err != nil && !c.OlderAuthority {
@@ -151,9 +135,6 @@ func (c *Cluster) decide(ctx context.Context, parent config.Cluster, replace boo
 		var err error
 		if leaders[group], err = c.furthest(group); err == nil {
 			facts[group].Names, err = past.ParseNames(leaders[group].Names)
-		}
-		for _, n := range those(c.replicasOf(group), waiting) { // any of them would be started on a log that it cannot read
-			err = cmp.Or(n.checkVersion(), err)
 		}
 		if err != nil {
 			return fmt.Errorf("nothing was promoted: %w", err)
@@ -183,14 +164,6 @@ func (c *Cluster) decide(ctx context.Context, parent config.Cluster, replace boo
 	}
 	c.mark.Decided = &d
 	return c.mark.save(c.folder.Dir)
-}
-
-// checkVersion fails if a replica has stopped at entries of the backup that only a later release can read.
-func (n *Node) checkVersion() error {
-	if strings.Contains(n.Trouble, "so upgrade it") {
-		return fmt.Errorf("the backup has later writes, which the release on %s cannot read; upgrade it or stop it, and run this again", n.Name)
-	}
-	return nil
 }
 
 // begin notes that a promotion has begun, and then brings the folder up to date with the old cluster's.

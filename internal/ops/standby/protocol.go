@@ -12,6 +12,7 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/salvage"
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -73,6 +74,7 @@ func handle[T any](n *node, do func(context.Context, T) error) http.HandlerFunc 
 		err := do(ctx, order)
 		reading := n.mirror != nil && n.mirror.last.underWay() // first, so that a round which has ended has left its outcome
 		standing := *n.standing.Load()
+		standing.Newest = wire.LatestFormat
 		if standing.Reading = reading; reading && standing.Trouble == "" {
 			standing.Trouble = errReading.Error()
 		}

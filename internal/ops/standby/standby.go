@@ -81,6 +81,11 @@ type Standing struct {
 	Outgrown bool   `json:"outgrown,omitempty"`
 	Grafted  *Graft `json:"-"`
 
+	// Newest is the highest format that the node's release reads. Release 0.6.0 leaves it out.
+	Newest wire.Format `json:"-"`
+	// Outpaced says that its Trouble is a backup which only a later release can read.
+	Outpaced bool `json:"-"`
+
 	// Map and Lineup are the old cluster's groups and its highest lineup, by the backup. The map is zero until the first split.
 	Map    config.GroupMap `json:"-"`
 	Lineup int             `json:"-"`

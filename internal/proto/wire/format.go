@@ -1,5 +1,7 @@
 package wire
 
+import "errors"
+
 // A Format is a version of everything that the cluster's nodes must read alike:
 // the log's commands, the state machine's rules and the checkpoint. Each log
 // entry names its format, which never falls from one entry to the next.
@@ -23,6 +25,10 @@ const (
 	// LatestFormat is the highest that this build understands.
 	LatestFormat = Format7
 )
+
+// ErrLaterRelease ends the error for a log entry or a backup that only a later release can read.
+// The "promote" of 0.6.0 looks for these words.
+var ErrLaterRelease = errors.New("so upgrade it")
 
 // TooOld names, in messages, the releases that do not know OldestFormat.
 const TooOld = "a version before 0.6.0"

@@ -125,7 +125,7 @@ func DecodeHeader(b []byte) (Header, error) {
 	case h.Sum != xxh3.Hash(b[8:HeaderSize]):
 		return Header{}, fmt.Errorf("%w: wrong header checksum", ErrDamaged)
 	case h.Format == 0 || h.Format > MaxFormat:
-		return Header{}, fmt.Errorf("log entry version %d is unknown: this build reads up to version %d, so upgrade it", h.Format, MaxFormat)
+		return Header{}, fmt.Errorf("log entry version %d is unknown: this build reads up to version %d, %w", h.Format, MaxFormat, wire.ErrLaterRelease)
 	case h.Length > MaxBody:
 		return Header{}, fmt.Errorf("%w: a body of %d bytes", ErrDamaged, h.Length)
 	}
