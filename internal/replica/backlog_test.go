@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -151,4 +152,35 @@ func TestAFleetWithKeptRecordsLeavesAFullDiskWithinItsBudget(t *testing.T) {
 	if served == 0 || !s.DiskFull || s.DiskUsed > l.node.config.DiskBudget {
 		t.Fatalf("%d gateways were served, and the disk has %d bytes of %d: %+v", served, s.DiskUsed, l.node.config.DiskBudget, s.Room)
 	}
+}
+
+// The reader frees a little of a parcel at a time, and the strays can be kept once it has read a sixth of its records.
+func TestASlowReaderOfKeptRecordsDoesNotHaveThemCopiedIntoTheReserve(t *testing.T) {
+	const budget, size = 32 << 20, 200
+	l, billing := stoppedConsumer(t, budget, 0)
+	valves := follower{name: "valves", prefix: "valves/"}
+	expect(t, "the reader opens", valves.do(l, wire.PositionOpen, 0), wire.OK)
+	var commits []wire.Commit
+	for request := wire.RequestNum(1); int64(len(commits))*8*(size+40) < KeptLimit(budget); request += 8 {
+		l.settle(submitOf("control", request, size, slices.Repeat([]string{"valves/1"}, 8)...))
+		commits = append(commits, l.node.Status().Number)
+	}
+	l.writeAndRead(billing, 6000, budget/2)
+	l.writeUnread(KeptLimit(budget)/4, "strays/1")
+	l.writeAndReadAs("later", billing, 6000, budget/32)
+	l.crowd(0, 0, 1, 2)
+	l.pass(settleTime)
+	expect(t, "the disk is full", l.state.Full && l.node.applied.keeping.Bytes > KeptLimit(budget)*9/10, true)
+
+	before := l.node.counts.KeptCopied
+	for _, commit := range commits[:len(commits)/2] {
+		if valves.do(l, wire.PositionAdvance, commit) != wire.OK || !l.state.Full {
+			break
+		}
+		l.pass(300 * time.Millisecond)
+	}
+	if copied := int64(l.node.counts.KeptCopied - before); l.state.Full || copied > KeptLimit(budget)/3 {
+		t.Fatalf("%d bytes were copied, and the disk stands at %+v", copied, l.node.Status().Room)
+	}
+	expect(t, "a write", l.write("late", 1, 100), wire.Applied)
 }

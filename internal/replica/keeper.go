@@ -94,6 +94,7 @@ type keeper struct {
 	tidyDue   time.Duration
 	tidyAfter wire.Commit // the parcels through this commit number have been looked at in this round; 0 between rounds
 	releases  uint64      // broker.Keeping.Releases when the last round began
+	slack     slack
 }
 
 // makeWayFor notes that a position may not advance for lack of room, since it is not the oldest.
@@ -137,7 +138,8 @@ func (n *Node) keep() {
 	k, state, b, limit := &t.keeper, &n.applied.keeping, &n.budget, n.keepingBudget()
 	old := state.Reaching(limit / keepFromShare)
 	// A salvage can leave more kept records than the share allows. They too must not chase each other.
-	renew := len(state.Parcels) > 0 && state.Oldest <= min(old, state.Through) && state.Behind(0) >= 2*state.Bytes
+	kept := state.Bytes - k.slack.total
+	renew := len(state.Parcels) > 0 && state.Oldest <= min(old, state.Through) && state.Behind(0) >= 2*kept
 	short := t.full || b.Used >= limit-limit/4 || b.Crowded()
 	// A backup with a smaller budget can catch up only when the log is short enough for it. The others' needs come first.
 	if backup := n.health.FullBackupsBudget(); !short && !renew && state.Through >= min(old, state.Swept) && state.Bytes < backup/2 {
@@ -146,7 +148,10 @@ func (n *Node) keep() {
 	if short {
 		// With space short any gain counts, but the copies must not chase each other.
 		old = state.Swept
-		renew = renew || len(state.Parcels) > 0 && state.Oldest <= state.Through && state.Behind(0) >= 2*state.Bytes+limit/64
+		renew = renew || len(state.Parcels) > 0 && state.Oldest <= state.Through && state.Behind(0) >= 2*kept+limit/64
+	}
+	if k.slack.total > 0 && !t.full { // there is room again to tidy those parcels
+		k.slack, k.tidyAfter, k.releases = slack{}, 0, state.Releases-1
 	}
 	old = min(old, state.Swept)
 	k.blocked = k.blocked && state.Through < old
@@ -168,7 +173,8 @@ func (n *Node) keep() {
 func (n *Node) runKeepStep(work func(*keepStep) error, limit int64) {
 	t := n.term
 	s := &keepStep{Keeping: n.applied.keeping, keeper: t.keeper, reader: n.machine.broker.NewReader(n.disk), heldUp: t.heldUp, random: n.host.Random()}
-	s.room, s.size = int(max(0, KeptLimit(limit)-s.Bytes)), int(min(maxKeepStep, limit/128))
+	s.slack.recount(s.Parcels)
+	s.room, s.size = int(max(0, KeptLimit(limit)-s.Bytes+s.slack.total)), int(min(maxKeepStep, limit/128))
 	if n.budget.Used >= n.keepingBudget() { // so that copies which free nothing add little
 		s.size = min(s.size, overdraftBytes)
 	}
@@ -337,7 +343,11 @@ func (s *keepStep) tidy() error {
 			return err
 		}
 		left := len(r.Records)
-		if freed := r.Examined - left; freed > 0 && s.affords(left, r.Examined) && (freed >= left || left <= overdraftBytes || s.blocked && 8*freed >= left) {
+		switch freed := r.Examined - left; {
+		case freed <= 0:
+		case s.crowded && left > 0:
+			s.slack.note(&s.Parcels[next], freed)
+		case freed >= left || left <= overdraftBytes || s.blocked && 8*freed >= left:
 			s.add(r)
 		}
 		s.tidyAfter, examined = r.Through, examined+r.Examined

@@ -219,6 +219,10 @@ const (
 
 	MQTTRedeliveryGuardsKept Rule = 7 // an ended subscription's position is never deleted for room if that could redeliver a command, and a gateway may have 256
 
+	// Storage.
+
+	ShortSteps Rule = 7 // ShortFrames also holds for the other steps of readers, and a short frame may name the commands that it differs from
+
 	// Backups. These change what a backup stores, which release 0.6.0 must be able to read until the switch.
 
 	BackupSecret     Rule = 7 // a group logs a secret, under which an encrypted backup keeps its revocations

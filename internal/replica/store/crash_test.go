@@ -347,22 +347,29 @@ func (w *world) run() {
 	w.restart()
 }
 
-func TestRandomCrashes(t *testing.T) { crashAtRandom(t, false) }
+func TestRandomCrashes(t *testing.T) { crashAtRandom(t, false, false) }
 
-func TestRandomCrashesAmongShortFrames(t *testing.T) { crashAtRandom(t, true) }
+func TestRandomCrashesAmongShortFrames(t *testing.T) { crashAtRandom(t, true, false) }
 
-func crashAtRandom(t *testing.T, commits bool) {
+func TestRandomCrashesAmongFramesWithPicks(t *testing.T) { crashAtRandom(t, true, true) }
+
+func crashAtRandom(t *testing.T, commits, steps bool) {
 	slow.Skip(t)
 	t.Parallel()
-	seen := map[string]int{}
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+	seen, count := map[string]int{}, *seeds
+	if steps { // its entries take longer to make
+		count = max(1, count/8)
+	}
+	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 		rng := rand.New(rand.NewPCG(seed, 3))
 		opts := Options{SegmentSize: 100 << rng.IntN(7), CacheSize: rng.IntN(3)*1000 - 1000}
 		w := &world{
 			rig: newRig(t, vfs.NewMem(seed), seed, opts), seed: seed, decay: seed%2 == 1, seen: seen,
 			held: map[vsr.Op]bool{}, states: map[vsr.Op][]byte{}, metas: []vsr.Meta{{Whole: true}}, points: []vsr.Op{0},
 		}
-		w.commits = commits
+		if w.commits = commits; steps {
+			w.steps = map[int]int{}
+		}
 		w.run()
 	}
 	t.Log(seen)

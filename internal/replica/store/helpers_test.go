@@ -64,7 +64,8 @@ type rig struct {
 	view vsr.View
 	want []vsr.Entry // by op, from the zero entry
 
-	commits bool // most entries are consumers' commits
+	commits bool        // most entries are consumers' commits
+	steps   map[int]int // unless nil, those commits are gateways' steps, and this counts them
 }
 
 func newRig(t testing.TB, fsys vfs.FS, seed uint64, opts Options) *rig {
@@ -108,6 +109,10 @@ func (r *rig) top() vsr.Op { return vsr.Op(len(r.want) - 1) }
 // extend adds entries with bodies of the given sizes to the expected log.
 func (r *rig) extend(sizes ...int) []vsr.Entry {
 	for _, size := range sizes {
+		if r.steps != nil && size%8 != 7 {
+			r.extendBySteps(wire.Format7, 9, size%8+size%2*(size%20))
+			continue
+		}
 		if r.commits && size%8 != 7 {
 			r.extendByCommit(size)
 			continue
