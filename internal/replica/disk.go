@@ -31,6 +31,7 @@ func (n *Node) watchDisk() {
 		n.checkDisk(check)
 	}
 	n.vsr.SetRoom(b.BackupRoom())
+	n.disk.Economize(n.applied.Full || b.Space(0).IsTight())
 	if b.usedWhenFull == 0 || !n.applied.Full && (n.term == nil || !n.term.full) {
 		b.usedWhenFull = b.Used + b.Unstored
 	}

@@ -46,6 +46,8 @@ type Disk interface {
 	PresumeReplaced(budget, wantFree int64) error
 	// HoldReserve allocates so many pieces of a size, or as many as there is space for.
 	HoldReserve(pieces int, size int64) error
+	// Economize says, without waiting, whether saving space is worth more time.
+	Economize(short bool)
 	// Reserve returns, without waiting, how much of that is left.
 	Reserve() int64
 	// Unchecked returns, without waiting, how many bytes of log it has yet to verify.

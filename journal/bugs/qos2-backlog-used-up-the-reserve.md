@@ -14,7 +14,7 @@
 | 20 gateways, with their commands in turn or interleaved | stalls with short frames alone | writes resume within 18 s |
 | commands of 200 bytes, after priority writes have used their share | stalls, as 0.6.0 does | still stalls |
 
-In the store's test a step takes 19 bytes alone, 22 among 20 gateways, and 11 to 15 in batches.
+In the store's test a step takes 19 bytes alone, 22 among 20 gateways, and 11 to 15 in batches. Finding picks among 5,000 gateways ran at only 11 MB/s on a busy machine, so the store does it only on a tight disk.
 
 - **Not mended:** In the last row four tenths of the reserve are left. Keeping one segment's records takes three tenths, and passes the share at which the reader has only its allowance. Records that are smaller than their steps still grow the log. Ending that needs entries to be dropped from the middle of the log: see [the options](../owning-the-reserve.md#awaited-commits).
 - **Tests:** `TestReadersStepsTakeLittleDiskHoweverTheyAlternate` in `internal/replica/store`, and `TestASlowReaderOfKeptRecordsDoesNotHaveThemCopiedIntoTheReserve` in `internal/replica`.

@@ -274,6 +274,8 @@ func (d *disk) PresumeReplaced(int64, int64) error { return nil }
 
 func (d *disk) HoldReserve(int, int64) error { return nil }
 
+func (d *disk) Economize(bool) {}
+
 func (d *disk) Reserve() int64 { return 0 }
 
 // Reread implements vsr.Disk.

@@ -159,7 +159,7 @@ func (s *Store) lacking(entries []vsr.Entry) (lacking []vsr.Entry) {
 // write frames and syncs entries, and returns the offset of the first.
 func (s *Store) write(w *segmentWriter, entries []vsr.Entry, synced func(*vsr.Entry) vsr.Op) (int64, error) {
 	start := w.end()
-	w.ends = w.ends[:0]
+	w.ends, w.series.hasty = w.ends[:0], !s.thrifty.Load()
 	for i := range entries {
 		if err := w.appendFrame(&entries[i], synced(&entries[i])); err != nil {
 			return 0, err

@@ -110,6 +110,7 @@ func (r *rig) top() vsr.Op { return vsr.Op(len(r.want) - 1) }
 func (r *rig) extend(sizes ...int) []vsr.Entry {
 	for _, size := range sizes {
 		if r.steps != nil && size%8 != 7 {
+			r.Economize(size%5 != 0)
 			r.extendBySteps(wire.Format7, 9, size%8+size%2*(size%20))
 			continue
 		}

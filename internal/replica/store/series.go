@@ -47,14 +47,6 @@ const (
 	maxSeriesBody  = 8 << 10
 )
 
-// seriesLimits returns maxSeriesBytes and maxSeriesBody, or the lower ones of an earlier format.
-func seriesLimits(format uint8) (bytes int64, body uint32) {
-	if !wire.Format(format).Has(rule.ShortSteps) {
-		return 4 << 10, 1 << 10
-	}
-	return maxSeriesBytes, maxSeriesBody
-}
-
 func isLong(frame []byte) bool { return frame[0]&shortHasPicks != 0 && frame[1] == shortLong }
 
 // A series is what the next short frame would be relative to. The zero series allows none.
@@ -63,6 +55,20 @@ type series struct {
 	last  vsr.Header
 	body  []byte // the last that was not empty
 	steps recentSteps
+	hasty bool // a writer's: it shortens only what format 5 would, which takes far less time
+}
+
+// takesSteps reports whether rule.ShortSteps holds for an entry.
+func (s *series) takesSteps(e *vsr.Entry) bool {
+	return !s.hasty && wire.Format(e.Format).Has(rule.ShortSteps)
+}
+
+// limits returns maxSeriesBytes and maxSeriesBody, or the lower ones of format 5.
+func (s *series) limits(e *vsr.Entry) (bytes int64, body uint32) {
+	if !s.takesSteps(e) {
+		return 4 << 10, 1 << 10
+	}
+	return maxSeriesBytes, maxSeriesBody
 }
 
 func (s *series) end() {
@@ -73,7 +79,7 @@ func (s *series) end() {
 // begin follows an ordinary frame at an offset.
 func (s *series) begin(e *vsr.Entry, off int64) {
 	s.end()
-	if mayJoinSeries(e) {
+	if s.takes(e) {
 		s.start = off
 		s.extend(e)
 	}
@@ -111,16 +117,16 @@ func (b base) usualShape(flags byte) shape {
 
 // shorten returns the short frame for an entry at an offset, or nil if the entry needs an ordinary one.
 func (s *series) shorten(key frameKey, e *vsr.Entry, off int64, synced vsr.Op) []byte {
-	if s.last.Op == 0 || !mayJoinSeries(e) {
+	if s.last.Op == 0 || !s.takes(e) {
 		return nil
 	}
 	frame := s.difference(e, synced, s.lastBody())
-	if picked := s.steps.pick(e.Body()); picked.picks != nil {
-		if other := s.difference(e, synced, picked); frame == nil || len(other) < len(frame) {
+	if !s.hasty && s.steps.reach() > 0 && e.Length > 0 {
+		if other := s.difference(e, synced, s.steps.pick(e.Body())); frame == nil || len(other) < len(frame) {
 			frame = other
 		}
 	}
-	if limit, _ := seriesLimits(e.Format); frame == nil || int64(len(frame)) >= frameSize(&e.Header) || off+int64(len(frame))-s.start > limit {
+	if limit, _ := s.limits(e); frame == nil || int64(len(frame)) >= frameSize(&e.Header) || off+int64(len(frame))-s.start > limit {
 		return nil
 	}
 	// The sums are not stored, so this is the only check of them. It also rules out a change of view or format.

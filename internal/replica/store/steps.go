@@ -26,17 +26,20 @@ const (
 	maxCandidates = 6
 )
 
-// mayJoinSeries reports whether an entry holds only readers' steps. So damage to a record takes no other entry, and damage
+// Economize says whether space is short. The store then shortens all readers' steps, and not only runs of commits.
+// That takes the log's goroutine a few microseconds for each step.
+func (s *Store) Economize(short bool) { s.thrifty.Store(short) }
+
+// takes reports whether an entry holds only readers' steps. So damage to a record takes no other entry, and damage
 // to another entry takes no record. Nor does an entry that enlarges the checkpoints look cheap on a full disk.
-func mayJoinSeries(e *vsr.Entry) bool {
-	format := wire.Format(e.Format)
-	if _, limit := seriesLimits(e.Format); e.Length > limit || e.Kind != vsr.KindBatch || !format.Has(rule.ShortFrames) {
+func (s *series) takes(e *vsr.Entry) bool {
+	if _, limit := s.limits(e); e.Length > limit || e.Kind != vsr.KindBatch || !wire.Format(e.Format).Has(rule.ShortFrames) {
 		return false
 	}
 	var cmd wire.Command
 	var err error
 	for rest := e.Body(); len(rest) > 0; {
-		if rest, err = cmd.Next(rest); err != nil || !isAdvance(&cmd) && (!format.Has(rule.ShortSteps) || !isOtherStep(&cmd)) {
+		if rest, err = cmd.Next(rest); err != nil || !isAdvance(&cmd) && (!s.takesSteps(e) || !isOtherStep(&cmd)) {
 			return false
 		}
 	}
@@ -106,9 +109,9 @@ func (r *recentSteps) back(distance int) []byte {
 	return r.bytes[start:r.list[i].end]
 }
 
-// pick returns a base that differs little from some commands. It has no picks if there are none to be made.
+// pick returns a base that differs little from some commands. The series must have one.
 func (r *recentSteps) pick(commands []byte) (b base) {
-	for len(commands) > 0 && r.reach() > 0 {
+	for len(commands) > 0 {
 		command, sender, rest := firstCommand(commands)
 		distance, found := r.nearest(command, sender, math.MaxUint32)
 		if !found {

@@ -46,6 +46,7 @@ func (r *rig) extendBySteps(format wire.Format, gateways, count int) []vsr.Entry
 func rigOfSteps(t testing.TB, format wire.Format, gateways, perEntry, entries int) *rig {
 	r := newRig(t, vfs.NewMem(1), 1, Options{SegmentSize: 256 << 10, CacheSize: -1})
 	r.steps = map[int]int{}
+	r.Economize(true)
 	for range entries {
 		check(t, r.Append(r.extendBySteps(format, gateways, perEntry)))
 	}

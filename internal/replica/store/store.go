@@ -84,6 +84,7 @@ type Store struct {
 	reserve  reserve
 	refusals refusals
 	pending  atomic.Pointer[verdict] // see provisional.go
+	thrifty  atomic.Bool             // see Economize
 
 	// Owned by vsr.LaneLog.
 	meta metaRecord
