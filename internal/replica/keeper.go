@@ -132,11 +132,16 @@ func (s *keepStep) affords(copied, examined int) bool {
 // keep starts the next step, if one is due.
 func (n *Node) keep() {
 	t, now := n.term, n.host.Now()
-	if t == nil || t.keeper.busy || now < t.keeper.resume {
+	if t == nil {
+		return
+	}
+	if n.watchSpared(now); t.keeper.busy || now < t.keeper.resume {
 		return
 	}
 	k, state, b, limit := &t.keeper, &n.applied.keeping, &n.budget, n.keepingBudget()
 	old := state.Reaching(limit / keepFromShare)
+	spared := overdue(state, n.applied.Limits.MaxBytes)
+	old = max(old, spared)
 	// A salvage can leave more kept records than the share allows. They too must not chase each other.
 	kept := state.Bytes - k.slack.total
 	renew := len(state.Parcels) > 0 && state.Oldest <= min(old, state.Through) && state.Behind(0) >= 2*kept
@@ -162,6 +167,9 @@ func (n *Node) keep() {
 		work = func(s *keepStep) error { return s.renew(old, now) }
 	case len(state.Parcels) > 0 && now >= k.tidyDue && (k.tidyAfter != 0 || k.releases != state.Releases):
 		k.tidyDue, work = now+tidyPause, (*keepStep).tidy
+	case state.Through < spared && now >= k.retry:
+		most := n.applied.Limits.MaxBytes / sparedShare
+		work = func(s *keepStep) error { return s.spare(spared, most, now) }
 	case state.Through < old && now >= k.retry:
 		work = func(s *keepStep) error { return s.extend(old, now) }
 	default:
@@ -257,6 +265,13 @@ func (s *keepStep) extend(until wire.Commit, now time.Duration) error {
 		s.remains, s.copied, s.retry = nil, 0, now+keepPause
 	}
 	return nil
+}
+
+// spare is extend for a stretch in which only spared records remain. What is kept may then take most bytes.
+// There is no survey, since the unread records that follow will not have to be kept.
+func (s *keepStep) spare(until wire.Commit, most int64, now time.Duration) error {
+	s.room, s.surveyed = min(s.room, int(max(0, most-s.Bytes+s.slack.total))), max(s.surveyed, until)
+	return s.extend(until, now)
 }
 
 // countCopies finds out whether a step that frees too little by itself begins a run of them that

@@ -39,6 +39,7 @@ type term struct {
 	inheriting inheriting
 	forking    forking
 	keeper     keeper
+	sparer     sparer
 	heldUp     wire.Commit // see makeWayFor
 
 	verdicts  vsr.Op // the log carries those of entries through here

@@ -7,6 +7,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/replica"
+	"corvale.example/harrowgate/internal/replica/broker"
 )
 
 // Every copy of the kept records that any disk first had is gone by the end.
@@ -82,4 +83,32 @@ func TestAnMQTTGatewayWhoseHeldRecordsAreKeptFreesAFullDisk(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The gateway first connects once the limit has passed its record several times, under three primaries.
+func TestASizeLimitSparesTheRecordOfAGatewayThatIsAway(t *testing.T) {
+	t.Parallel()
+	const limit = 16 << 10
+	p := calmPlan()
+	p.Strays, p.Consumers, p.SegmentSize = 1, 2, 1024
+	script(t, p, func(w *World, _ []*machine) {
+		w.addMQTTClient()
+		c := w.addMQTTClient()
+		c.becomeSubscriber()
+		c.tellOfHold()
+		w.commit(broker.AppendConfigure(nil, broker.Limits{MaxBytes: limit}, broker.FieldMaxBytes))
+		command := w.stored("a/0")
+		for range 3 {
+			for last := w.stored("b/1"); w.oracle.reference.Floor() < last.commit; {
+				w.stored("b/1")
+			}
+			w.primary().restartOn(func(*machine) {})
+			w.settle()
+		}
+		parcels := w.oracle.reference.Keeping().Parcels
+		w.expect(len(parcels) > 0 && parcels[0].First <= command.commit, "the gateway's record is kept")
+		w.commit(broker.AppendConfigure(nil, broker.Limits{}, broker.FieldMaxBytes))
+		w.heal()
+		w.self.every(100*ms, c.tick)
+	})
 }

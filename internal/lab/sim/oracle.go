@@ -79,6 +79,7 @@ type write struct {
 	seconds     [2]int64 // see dateRecords
 
 	read      bool           // so the cluster may release it
+	overLimit bool           // an operator's limit has reached it
 	discarded wire.Commit    // the end of the entry in which an operator discarded it
 	hiddenAt  time.Duration  // when that entry was committed
 	told      bool           // the client has reported its outcome

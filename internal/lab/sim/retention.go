@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -54,17 +55,22 @@ func (o *oracle) learnPositions(e vsr.Entry, records int) {
 	}
 	unread, awaited := o.unread[:0], o.awaitedPrefix()
 	for _, wr := range o.unread {
-		covered, passed := false, true
+		covered, passed, owed := false, true, awaits(awaited, wr)
 		for _, c := range positions {
 			if countsFor(&c, wr) {
 				covered, passed = true, passed && c.Position >= wr.commit
+				owed = owed || c.Gateway && c.Position < wr.commit
 			}
 		}
+		wr.overLimit = wr.overLimit || o.overLimit(e, &limits, wr)
 		switch {
 		case wr.discarded != 0:
 		case covered && passed && !awaits(awaited, wr):
 			wr.read = true
-		case o.overLimit(e, &limits, wr):
+		case wr.overLimit && owed && o.spares(e, &limits, wr):
+			o.w.count("retention limit spared a record", 1)
+			unread = append(unread, wr)
+		case wr.overLimit:
 			wr.read = true
 			o.w.count("retention limit reached", 1)
 			for _, f := range o.w.consumers {
@@ -75,6 +81,12 @@ func (o *oracle) learnPositions(e vsr.Entry, records int) {
 		}
 	}
 	o.unread = unread
+}
+
+// spares reports whether the limits must leave a record that a gateway has yet to read.
+func (o *oracle) spares(e vsr.Entry, limits *broker.Limits, wr *write) bool {
+	byAge := broker.Limits{MaxAge: limits.MaxAge}
+	return wire.Format(e.Format).Has(rule.SizeLimitSparesCommands) && !o.overLimit(e, &byAge, wr) && wr.commit > o.reference.Keeping().Unspared
 }
 
 // between returns the records of a prefix above one commit number and through another.

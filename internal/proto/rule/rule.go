@@ -219,6 +219,10 @@ const (
 
 	MQTTRedeliveryGuardsKept Rule = 7 // an ended subscription's position is never deleted for room if that could redeliver a command, and a gateway may have 256
 
+	// Topics and positions.
+
+	SizeLimitSparesCommands Rule = 7 // the size limit leaves the records that a gateway has yet to read, until the primary finds that they do not fit
+
 	// Storage.
 
 	ShortSteps Rule = 7 // ShortFrames also holds for the other steps of readers, and a short frame may name the commands that it differs from

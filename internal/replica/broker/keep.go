@@ -23,6 +23,11 @@ func AppendKeep(dst []byte, s *logread.Remains) []byte {
 	return (&wire.Command{Kind: kindKeep, Body: body}).Append(dst)
 }
 
+const kindStopSparing = wire.KindBroker + 100 // from format 7 on; empty
+
+// AppendStopSparing appends the command that lets the size limit take gateways' unread records too, of those that precede it.
+func AppendStopSparing(dst []byte) []byte { return (&wire.Command{Kind: kindStopSparing}).Append(dst) }
+
 // Parcel implements logread.Decoder.
 func (d *Decoder) Parcel(e *vsr.Entry, at wire.Commit) (records []byte, found bool) {
 	for d.walk.Start(e); d.walk.Next(); {

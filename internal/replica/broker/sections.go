@@ -31,6 +31,7 @@ var sections = []section{
 	joined("changes", sectionOf(limitsOf, limits.ChangeSection), sectionOf(topicLogOf, topiclog.ChangesSection)),
 	sectionOf(tagsOf, tags.Section),
 	sectionOf(topicLogOf, topiclog.ReleaseSection),
+	sectionOf(topicLogOf, topiclog.SparingSection),
 	sectionOf(datesOf, dates.ErasSection),
 	sectionOf(lineageOf, lineage.SkipsSection),
 	sectionOf(topicLogOf, topiclog.FollowsSection),

@@ -9,7 +9,7 @@ import (
 // untilAged returns the log time until the age limit passes the next mark, or until an entry would leave one.
 func (st *State) untilAged() time.Duration {
 	r := &st.retention
-	if next := sort.Search(len(r.marks), func(i int) bool { return r.marks[i].commit > st.release.cut.commit }); next < len(r.marks) {
+	if next := sort.Search(len(r.marks), func(i int) bool { return r.marks[i].commit > st.release.cutForAll() }); next < len(r.marks) {
 		return st.limits.Current().MaxAge - (st.entry.Time - r.marks[next].time)
 	}
 	return max(minMarkTime, (st.entry.Time-r.floor.time)/marksPerLog)
@@ -33,7 +33,7 @@ func (st *State) Expired() bool {
 		return true
 	}
 	marks := st.retention.marks
-	next := sort.Search(len(marks), func(i int) bool { return marks[i].commit > st.release.cut.commit })
+	next := sort.Search(len(marks), func(i int) bool { return marks[i].commit > st.release.cutForAll() })
 	return st.limits.Current().MaxAge > 0 && next < len(marks) && st.entry.Time-marks[next].time >= st.limits.Current().MaxAge
 }
 

@@ -98,6 +98,8 @@ type Keeping struct {
 	Oldest         wire.Commit // the lowest Parcel.At
 	// Releases changes whenever records in parcels may have been released.
 	Releases uint64
+	// Spared says how far the size limit has gone. What remains above Unspared and through there is for gateways.
+	Unspared, Spared wire.Commit
 
 	log   retention
 	bytes uint64
@@ -111,9 +113,13 @@ func (st *State) Keeping() Keeping {
 	}
 	return Keeping{
 		Through: k.through, Swept: st.release.ledger.swept, Parcels: k.parcels, Bytes: k.bytes, Oldest: k.oldest, Releases: k.releases,
+		Unspared: st.release.sparing.from, Spared: st.release.sparing.done,
 		log: st.retention, bytes: st.entry.Bytes,
 	}
 }
+
+// NeededFrom returns how far the floor may rise.
+func (k *Keeping) NeededFrom() wire.Commit { return min(k.Through, k.Oldest-1) }
 
 // Behind returns about how many bytes of retained log follow a commit number.
 func (k *Keeping) Behind(commit wire.Commit) int64 {

@@ -15,7 +15,7 @@ import (
 
 // From format 2 on records are released topic by topic. A pass of the sweep
 // releases what is older than its bound and has been read by every named
-// consumer that covers it, and whatever is older than its cut. That is final, so
+// consumer that covers it, and whatever is older than its cut (but see spared.go). That is final, so
 // nothing that happens later can make a released record wanted again.
 //
 // The log can then go up to the oldest record that remains. If few remain in an
@@ -30,6 +30,8 @@ type release struct {
 	past   []mark  // some from below the floor, for the age of kept records
 	gaps   recordGaps
 	kept   kept
+
+	sparing sparing
 }
 
 // The marks below the floor lie no further apart than a pastShare of their age.
@@ -40,7 +42,7 @@ func (st *State) beginReleasing() {
 	floor := st.retention.floor
 	l := &ledger{swept: floor.commit, cut: floor.lastRecord}
 	l.forget("", floor.lastRecord)
-	st.release = release{ledger: l, bound: floor, cut: floor, kept: kept{through: floor.commit}}
+	st.release = release{ledger: l, bound: floor, cut: floor, kept: kept{through: floor.commit}, sparing: sparing{floor.commit, floor.commit}}
 	st.retention.sweep = sweep{}
 }
 
@@ -74,6 +76,7 @@ func (st *State) releaseTopics(n, mostNew int) {
 	if s.visited == st.topics.slots {
 		s.done, s.visited = s.current, 0
 		r.ledger.passed(r.bound.commit)
+		r.sparing.done = r.cut.commit
 		r.gaps.ease(st.entry.Time)
 		st.forgetDiscards()
 		r.kept.through = max(r.kept.through, min(s.done.through, r.bound.commit))
@@ -99,15 +102,17 @@ func (st *State) beginPass() {
 			*m = list[count-1]
 		}
 	}
+	var aged mark
 	if limits.MaxAge > 0 && !st.releaseIsFrozen() {
 		for _, list := range [][]mark{r.past, {st.retention.floor}, marks} {
-			raise(&r.cut, list, sort.Search(len(list), func(i int) bool { return st.entry.Time-list[i].time < limits.MaxAge }))
+			raise(&aged, list, sort.Search(len(list), func(i int) bool { return st.entry.Time-list[i].time < limits.MaxAge }))
 		}
 	}
+	raise(&r.cut, []mark{aged}, 1)
 	if most := uint64(limits.MaxBytes); most > 0 && st.RetainedBytes() > most && !st.releaseIsFrozen() {
 		raise(&r.cut, marks, min(len(marks), 1+sort.Search(len(marks), func(i int) bool { return st.entry.Bytes-marks[i].bytes <= most })))
 	}
-	if r.cut.lastRecord != r.ledger.cut {
+	if st.beginSparing(aged.commit); r.cut.lastRecord != r.ledger.cut {
 		r.ledger.setCut(r.cut.lastRecord)
 	}
 	raise(&r.bound, []mark{r.cut}, 1)
@@ -128,7 +133,7 @@ func (st *State) releaseTopic(ref flat.Ref, now wire.Commit) (unread wire.Commit
 	read := st.readThrough(st.topics.name(ref))
 	if t.first <= r.bound.commit {
 		e, _ := r.ledger.topic(ref)
-		if through := max(min(read, r.bound.commit), r.cut.commit); through >= t.first {
+		if through := max(min(read, r.bound.commit), st.cutOf(st.topics.name(ref), t.first)); through >= t.first {
 			gap := r.gaps.around(ref, through)
 			r.gaps.forget(ref, through)
 			var exact wire.Commit // the last record that goes, if that is known
@@ -292,6 +297,7 @@ func captureRelease(st *State) checkpoint.Image {
 func loadRelease(st *State, d *flat.Decoder) {
 	r := &st.release
 	r.bound, r.cut, r.past = decodeMark(d), decodeMark(d), decodeMarks(d)
+	r.sparing = sparing{r.cut.commit, r.cut.commit}
 	l := &ledger{swept: wire.Commit(d.AtMost("the swept commit number", uint64(st.entry.Commit))), cut: r.cut.lastRecord}
 	for range d.List("forgotten prefixes", maxForgotten) {
 		f := forgotten{prefix: string(checkpoint.Text(d)), released: wire.Commit(d.Uint())}

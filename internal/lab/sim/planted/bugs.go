@@ -200,7 +200,11 @@ var bugs = append(clockBugs, []bug{
 	},
 	{
 		"an age limit releases younger records", "internal/replica/topiclog/release.go",
-		"raise(&r.cut, list, sort.Search(len(list), func(i int) bool { return st.entry.Time-list[i].time < limits.MaxAge }))", "raise(&r.cut, list, sort.Search(len(list), func(i int) bool { return st.entry.Time-list[i].time < limits.MaxAge/2 }))",
+		"raise(&aged, list, sort.Search(len(list), func(i int) bool { return st.entry.Time-list[i].time < limits.MaxAge }))", "raise(&aged, list, sort.Search(len(list), func(i int) bool { return st.entry.Time-list[i].time < limits.MaxAge/2 }))",
+	},
+	{
+		"a size limit takes a gateway's unread record that would fit among the kept", "internal/replica/topiclog/spared.go",
+		"if r.cut.commit < first || r.cut.commit == r.cutForAll() {", "if r.cut.commit < first || r.cut.commit >= r.cutForAll() {",
 	},
 	{
 		"a deadline does not count a gateway's suspend", "internal/base/steady/steady.go",

@@ -1,0 +1,140 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
+)
+
+const sparingBudget, sparingLimit = 8 << 20, 1 << 20
+
+// A sparingRig has an offline meter, a consumer that has stopped, and a stopped auditor of the commands.
+type sparingRig struct {
+	*link
+	t       *testing.T
+	meter   follower
+	request wire.RequestNum
+}
+
+func newSparingRig(t *testing.T, positioned bool) *sparingRig {
+	l, _ := stoppedConsumer(t, sparingBudget, sparingBudget*5/4)
+	r := &sparingRig{link: l, t: t, meter: follower{name: "meter-7", prefix: "commands/7", gateway: true}}
+	l.issue(r.meter)
+	expect(t, "the auditor opens", follower{name: "auditor", prefix: "commands/7"}.do(l, wire.PositionOpen, 0), wire.OK)
+	if positioned {
+		expect(t, "the meter opens", r.meter.do(l, wire.PositionOpen, 0), wire.OK)
+	}
+	return r
+}
+
+func (r *sparingRig) limit(limits broker.Limits) {
+	expect(r.t, "the limit", r.operate(broker.AppendConfigure(nil, limits, broker.FieldMaxBytes|broker.FieldMaxAge)), nil)
+}
+
+// store returns the record's commit number.
+func (r *sparingRig) store(topic string, size int) wire.Commit {
+	r.request++
+	expect(r.t, "a write to "+topic, r.outcome(r.settle(submitOf("writer", r.request, size, topic))), wire.Applied)
+	defer r.pass(2 * TickInterval)
+	return r.node.Status().Number
+}
+
+func (r *sparingRig) flood(topic string, bytes int) {
+	for range bytes / 8000 {
+		r.store(topic, 8000)
+	}
+	r.pass(2 * time.Second)
+}
+
+// retains reports whether a read from the oldest record begins at or before a commit number.
+func (r *sparingRig) retains(topic string, commit wire.Commit) bool {
+	reader := r.connect(r.node)
+	reader.frame((&wire.Fetch{Prefix: []byte(topic), MaxBytes: 1}).Append(nil))
+	r.pass(2 * TickInterval)
+	expect(r.t, "the read", reader.records[0].Result, wire.OK)
+	var first wire.Record
+	_, err := first.NextStamped(reader.records[0].Data)
+	return err == nil && first.Commit <= commit
+}
+
+func (r *sparingRig) expectWithinLimit() {
+	r.t.Helper()
+	if retained := r.node.applied.keeping.Behind(0); retained > sparingLimit+sparingLimit/16 {
+		r.t.Fatalf("%d bytes are retained", retained)
+	}
+}
+
+func TestASizeLimitSparesAGatewaysUnreadCommand(t *testing.T) {
+	for _, positioned := range []bool{false, true} {
+		r := newSparingRig(t, positioned)
+		r.limit(broker.Limits{MaxBytes: sparingLimit})
+		r.pass(time.Second)
+		command := r.store("commands/7", 3000)
+		r.pass(time.Second) // so that it is all of its stretch of the log
+		reading := r.store("t/1", 100)
+		r.flood("t/1", 2*sparingLimit)
+		r.restartAll()
+		r.pass(settleTime)
+		r.link = r.connect(r.primary())
+		r.flood("t/1", 2*sparingLimit)
+		r.pass(2 * sparingPatience)
+		r.expectWithinLimit()
+		expect(t, "the command is retained", r.retains("commands/7", command), true)
+		expect(t, "the reading is retained", r.retains("t/1", reading), false)
+
+		expect(t, "the meter opens", r.meter.do(r.link, wire.PositionOpen, 0), wire.OK)
+		expect(t, "it confirms the command", r.meter.do(r.link, wire.PositionAdvance, command), wire.OK)
+		r.pass(2 * time.Second)
+		expect(t, "the command is retained for the auditor", r.retains("commands/7", command), false)
+	}
+}
+
+func TestASizeLimitThatEndsAFullDiskSparesCommands(t *testing.T) {
+	r := newSparingRig(t, false)
+	var commands []wire.Commit
+	for range 10 {
+		commands = append(commands, r.store("commands/7", 50))
+		r.flood("t/1", sparingBudget/20)
+	}
+	r.fill()
+	r.limit(broker.Limits{MaxBytes: sparingLimit})
+	r.pass(3 * time.Second)
+	r.store("t/1", 100)
+	r.pass(2 * sparingPatience)
+	r.expectWithinLimit()
+	for _, command := range commands {
+		expect(t, "a command is retained", r.retains("commands/7", command), true)
+	}
+}
+
+func TestCommandsThatDoNotFitAreGivenUpAndLaterOnesSpared(t *testing.T) {
+	r := newSparingRig(t, true)
+	first := r.store("commands/7", 50)
+	r.flood("commands/7", sparingLimit/2)
+	r.limit(broker.Limits{MaxBytes: sparingLimit})
+	r.flood("t/1", 2*sparingLimit)
+	r.pass(2 * sparingPatience)
+	r.expectWithinLimit()
+	expect(t, "the first command is retained", r.retains("commands/7", first), false)
+	if copied := r.node.counts.KeptCopied; copied > sparingLimit/2 {
+		t.Errorf("%d bytes were copied", copied)
+	}
+
+	later := r.store("commands/7", 50)
+	r.flood("t/1", 2*sparingLimit)
+	r.pass(2 * sparingPatience)
+	r.expectWithinLimit()
+	expect(t, "a later command is retained", r.retains("commands/7", later), true)
+}
+
+func TestAnAgeLimitTakesASparedCommand(t *testing.T) {
+	r := newSparingRig(t, false)
+	r.limit(broker.Limits{MaxBytes: sparingLimit, MaxAge: 30 * time.Second})
+	command := r.store("commands/7", 50)
+	r.flood("t/1", 2*sparingLimit)
+	expect(t, "the command is retained", r.retains("commands/7", command), true)
+	r.pass(35 * time.Second)
+	expect(t, "the old command is retained", r.retains("commands/7", command), false)
+}

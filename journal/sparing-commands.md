@@ -1,0 +1,26 @@
+# A size limit that spares commands
+
+## The problem
+
+In a buyer's trial, by a model, a stopped consumer filled the disks, and the operator set `--max-size`. That also deleted an offline meter's `reconnect`: a few bytes among gigabytes of readings.
+The keeper could already copy such a record out of the way. But the limit's cut took every topic alike, and kept records first, since they are the oldest.
+
+## Who says that they do not fit
+
+The cut now stops at the slowest gateway's position in each topic, or at its hold. A limit that could be held up for good would be no remedy, so something must give those records up.
+
+| option | outcome |
+|---|---|
+| Replicated state gives them up once the log is a quarter over its limit | Not built. A limit that is set on a full disk finds the log far over it, which is the trial's case. |
+| The keeper gives them up at each reason for stopping | Not built. It has five: no room, a survey, a crowded file system, a read error and a store that is down. Room may also appear a moment later, by tidying. |
+| **The primary logs a command when the floor has not risen, nor the kept bytes fallen, for 5 s** | Chosen. It needs to know no reason. |
+
+That command gives up all that has been stored so far, and not only the stretch in the way. Otherwise a flood of commands would be copied a room's worth at a time, and each copy would push the limit further. So at most one room is copied in vain for each turn of the log.
+
+## What it costs
+
+- A flood of unread commands keeps the log over its limit for 5 s in each turn, and a later single command that was stored before that moment is lost with it.
+- Spared records take up to a quarter of the limit from the others.
+- The keeper reads the log from each spared record on, a few mebibytes at a time. The sweep lets it jump between them.
+
+A consumer's unread copy of a command is not spared. Otherwise a stopped auditor would make every delivered command count against the room.
