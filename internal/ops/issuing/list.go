@@ -10,6 +10,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // A Certificate is one that the register lists.
@@ -48,6 +49,8 @@ func List(ctx context.Context, cluster config.Cluster, page config.Page, expirin
 		return Listing{}, err
 	}
 	askApplied(ctx, cluster, namesOf(grants), applied)
+	askApplied(ctx, cluster, oldCertificatesOf(grants, applied), applied)
+	timeOf := func(name string) uint64 { return applied[name] }
 	slices.SortFunc(grants, func(a, b config.Grant) int {
 		return cmp.Or(strings.Compare(a.Name, b.Name), cmp.Compare(a.Role, b.Role), cmp.Compare(a.Issued, b.Issued))
 	})
@@ -63,7 +66,7 @@ func List(ctx context.Context, cluster config.Cluster, page config.Page, expirin
 		c := Certificate{g.Name, g.Role, append([]string{}, g.Topics...), g.Follow, g.Priority, issued, g.End(), "valid"}
 		newest := i == len(grants)-1 || grants[i+1].Name != g.Name || grants[i+1].Role != g.Role
 		switch {
-		case g.IsRevoked(applied[g.Name]):
+		case g.IsRevoked(applied[g.Name]) || wire.IsRevokedAsOld(g.Name, g.Issued, g.Precedents, applied[g.Name], timeOf):
 			c.State = "revoked"
 		case g.IsRevoked(max(asked[g.Name], applied[g.Name])):
 			c.State = "pending"
@@ -104,6 +107,16 @@ func askApplied(ctx context.Context, cluster config.Cluster, names []string, app
 		}
 	}
 	return neverRevoked
+}
+
+// oldCertificatesOf returns the names of the revocations that could cover some grants whatever their dates.
+func oldCertificatesOf(grants []config.Grant, applied map[string]uint64) (names []string) {
+	for _, g := range grants {
+		if applied[g.Name] != 0 && !g.IsRevoked(applied[g.Name]) {
+			names = append(names, wire.OldCertificatesOf(g.Name))
+		}
+	}
+	return names
 }
 
 func namesOf(grants []config.Grant) []string {
