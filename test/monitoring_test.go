@@ -63,7 +63,7 @@ func TestAlertsDashboardAndDocsNameRealMetrics(t *testing.T) {
 			t.Errorf("%s names no metric", file)
 		}
 		for _, name := range names {
-			if !strings.Contains(served, "# TYPE "+name+" ") {
+			if !strings.Contains(served, "# TYPE "+name+" ") && !strings.Contains(served, "\n"+name+"{le=") {
 				t.Errorf("%s names %s, which no node serves", file, name)
 			}
 		}

@@ -37,6 +37,13 @@ groups:
         annotations:
           summary: "Writes keep queueing, mostly for the {{ $labels.of }}."
           runbook: Short of capacity
+      - alert: HarrowgateWritesSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(harrowgate_edge_answer_seconds_bucket[1m]))) > 0.5
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "One write in a hundred waits over {{ $value | humanizeDuration }} for the cluster. harrowgate status may say why."
+          runbook: Short of capacity
       - alert: HarrowgateSecondCopy
         expr: max without (instance) (harrowgate_replica_copies) > 0
         for: 1m

@@ -21,6 +21,16 @@ tests:
       - {series: 'harrowgate_peer_in_step{instance="r0", replica="1"}', values: 1x30}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 4m, exp_samples: []}
+  - name: one write in two hundred is slow, and then one in twenty
+    interval: 10s
+    input_series:
+      - {series: 'harrowgate_edge_answer_seconds_bucket{instance="e0", le="0.512"}', values: 0+199x60 12130+190x60}
+      - {series: 'harrowgate_edge_answer_seconds_bucket{instance="e0", le="0.256"}', values: 0+199x60 12130+190x60}
+      - {series: 'harrowgate_edge_answer_seconds_bucket{instance="e0", le="1.024"}', values: 0+200x121}
+      - {series: 'harrowgate_edge_answer_seconds_bucket{instance="e0", le="+Inf"}', values: 0+200x121}
+    promql_expr_test:
+      - {expr: &slow 'count(ALERTS{alertname="HarrowgateWritesSlow", alertstate="firing"})', eval_time: 14m, exp_samples: []}
+      - {expr: *slow, eval_time: 17m, exp_samples: [{labels: '{}', value: 1}]}
   - name: one disk gives read errors, and another gave some before it was first scraped
     interval: 10s
     input_series: [*up0, *up1, *up2, *normal0, *normal1, *normal2, *primary, *edge, *ready,
