@@ -1,10 +1,13 @@
 package test
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 
+	"corvale.example/harrowgate/internal/edge/refusals"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/proto/kafka"
 	"corvale.example/harrowgate/internal/proto/mqtt"
@@ -66,7 +69,7 @@ func TestInspectShowsWhatEachDoorHasRefused(t *testing.T) {
 		}},
 	} {
 		try.refuse(name)
-		words := listOf("edge 0 refused it", "by "+try.door, try.topic, try.reason)
+		words := listOf("edge 0 refused it", "by "+try.door, "from 127.0.0.1", try.topic, try.reason)
 		c.eventually(name+"'s refusal is shown", func() error { return mentions(c.command(argv("credential inspect "+name)), words) })
 		_, metrics := c.scrape(c.Config.Edges[0].Metrics, "/metrics")
 		if counter := fmt.Sprintf("harrowgate_edge_refusals_total{door=%q} ", try.door); mentions(metrics, listOf(counter)) != nil || mentions(metrics, listOf(counter+"0\n")) == nil {
@@ -81,6 +84,46 @@ func TestInspectShowsWhatEachDoorHasRefused(t *testing.T) {
 	c.expectBody(credential, http.MethodGet, "admin/refusals?name=writer", "", "only an admin")
 	c.must(c.Edges[0].Kill())
 	c.command(argv("credential inspect writer"), "These edges did not say what they have refused: 0")
+}
+
+func TestGatewaysAreRankedByTheirRefusalsAndTheirEndedConnections(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 2})
+	flapper, _ := c.issueByCommand("flapper --role gateway --topics own/")
+	for i := range 12 {
+		c.must(c.gatewayWith(flapper, i%2).conn.Close())
+	}
+	twin, _ := c.issueByCommand("twin --role gateway --topics own/")
+	for range 2 {
+		p := c.dialMQTT(twin, 0)
+		p.ask(p.Connect("same", false, 0), mqtt.ConnAck)
+	}
+	for name, topics := range map[string][]string{"typist": argv("wrong/1 wrong/2"), "novice": argv("wrong/3")} {
+		credential, _ := c.issueByCommand(name + " --role consumer --topics own/")
+		for _, topic := range topics {
+			c.expectBody(credential, http.MethodPost, "positions/p?cursor=0&prefix="+topic, "", "forbidden")
+		}
+	}
+	ranks := func(flag, want string) {
+		c.eventually("the ranking of "+flag+" is "+want, func() error {
+			var ranking refusals.Ranking
+			c.must(json.Unmarshal([]byte(c.command(argv("gateways --json "+flag))), &ranking))
+			var got string
+			for _, r := range ranking.Credentials {
+				if !strings.HasPrefix(r.Name, "readiness-probe") {
+					got += fmt.Sprint(r.Name, " ", r.Count, ", ")
+				}
+			}
+			return mentions("^"+got+"$", listOf("^"+want+"$"))
+		})
+	}
+	ranks("--flapping", "flapper 12, twin 1, ")
+	ranks("--refused", "typist 2, novice 1, ")
+	c.command(argv("gateways --refused"), "wrong/2", "127.0.0.1", "Edge 1 remembers only what has happened since")
+	c.command(argv("credential inspect flapper"), "edge 1 saw one end 6 times by tls since", "from 127.0.0.1: the client or the network", "may have gaps before")
+	c.command(argv("credential inspect twin"), "edge 0 saw one end 1 time by mqtt", "another connection")
+	c.expectBody(twin, http.MethodGet, "admin/flapping", "", "only an admin")
+	c.must(c.Edges[1].Kill())
+	c.commandFails(argv("gateways --flapping"), "the list is not complete: edge 1")
 }
 
 func TestReplaceSaysThatItNeedsTheAuthority(t *testing.T) {

@@ -108,7 +108,7 @@ func (c *Core) refusal(now time.Duration, key wire.Key, identity *Identity, term
 	default:
 		return cmp.Or(c.checkHome(key, identity, terms), c.checkWelcome(now, identity, terms))
 	}
-	c.refused.add(identity.Name, terms, nil, reason.Text)
+	c.refused.add(identity, terms, nil, reason.Text)
 	return reason
 }
 
@@ -177,7 +177,7 @@ func (c *Core) limitConns(now time.Duration, newest *Conn) *wire.Error {
 	}
 	reason := &wire.Error{Code: wire.CodeBusy, Text: fmt.Sprintf("credential %q has more than %d connections to this edge", newest.identity.Name, limit)}
 	if newest.terms.RefusesExcess {
-		c.Closed(now, newest)
+		c.ClosedFor(now, newest, reason.Text)
 		return reason
 	}
 	c.stats.Reaped++
@@ -186,7 +186,15 @@ func (c *Core) limitConns(now time.Duration, newest *Conn) *wire.Error {
 }
 
 // Closed reports that a connection has ended. It may be repeated.
-func (c *Core) Closed(now time.Duration, conn *Conn) {
+func (c *Core) Closed(now time.Duration, conn *Conn) { c.ClosedFor(now, conn, "") }
+
+// ClosedFor is Closed with the edge's reason for ending it, or with none if the edge had no part in that.
+func (c *Core) ClosedFor(now time.Duration, conn *Conn, why string) {
+	c.refused.ended(conn, why)
+	c.detach(now, conn)
+}
+
+func (c *Core) detach(now time.Duration, conn *Conn) {
 	if conn.closed {
 		return
 	}
@@ -235,7 +243,7 @@ func Reason(err error) *wire.Error {
 func (c *Core) disconnect(now time.Duration, conn *Conn, reason *wire.Error) {
 	closer := conn.closer
 	c.refused.connection(conn, reason)
-	c.Closed(now, conn)
+	c.detach(now, conn)
 	if closer != nil {
 		closer.Close(reason)
 	}

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -32,6 +33,8 @@ type Identity struct {
 	Expires uint64
 	// Speaks is the newest format that the client understands, from its handshake.
 	Speaks wire.Format
+	// From is where the client connected from, if the door knows. It is only shown to operators.
+	From netip.Addr
 }
 
 // isRevoked takes the key of the identity's name, and a function that returns the time of a key's revocation, or 0.

@@ -1,6 +1,8 @@
 package edge
 
 import (
+	"cmp"
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -13,9 +15,11 @@ const maxUntaken = 1 << 14
 
 const noRightToRead = "the credential has no right to read this prefix"
 
-// A Refused is one refusal of a credential.
+// A Refused is one refusal of a credential, or the end of one of its connections.
 type Refused struct {
 	Credential string
+	From       netip.Addr
+	Ended      bool
 	refusals.Refusal
 }
 
@@ -28,23 +32,33 @@ func (c *Core) TakeRefused() (list []Refused) {
 	return list
 }
 
-func (l *refusedList) add(name string, terms *Terms, topic []byte, reason string) {
+func (l *refusedList) add(id *Identity, terms *Terms, topic []byte, reason string) {
 	if terms.Door != "" && len(*l) < maxUntaken {
-		*l = append(*l, Refused{strings.Clone(name), refusals.Refusal{Door: terms.Door, Topic: string(topic), Reason: reason}})
+		*l = append(*l, Refused{strings.Clone(id.Name), id.From, false, refusals.Refusal{Door: terms.Door, Topic: string(topic), Reason: reason}})
 	}
 }
 
-// connection notes why one is closed, unless its client is only to try again.
+// connection notes why the Core closes one. That is also a refusal, unless its client is only to try again.
 func (l *refusedList) connection(conn *Conn, reason *wire.Error) {
-	if reason != nil && reason.Code != wire.CodeBusy {
-		l.add(conn.identity.Name, conn.terms, nil, reason.Text)
+	if reason == nil {
+		l.ended(conn, "the edge closed it")
+	} else if l.ended(conn, reason.Text); reason.Code != wire.CodeBusy {
+		l.add(&conn.identity, conn.terms, nil, reason.Text)
+	}
+}
+
+// ended notes the end of a gateway's connection.
+func (l *refusedList) ended(conn *Conn, why string) {
+	id, door := &conn.identity, conn.terms.Door
+	if !conn.closed && !conn.visits && id.Role == Gateway && door != "" && len(*l) < maxUntaken {
+		*l = append(*l, Refused{id.Name, id.From, true, refusals.Refusal{Door: door, Reason: cmp.Or(why, "the client or the network ended it")}})
 	}
 }
 
 // request notes a refused one. The MQTT door notes its own, since it knows the client's topics and filters.
 func (l *refusedList) request(conn *Conn, topic []byte, reason string) {
 	if conn.terms != MQTTTerms {
-		l.add(conn.identity.Name, conn.terms, topic, reason)
+		l.add(&conn.identity, conn.terms, topic, reason)
 	}
 }
 

@@ -174,7 +174,7 @@ func (c *Core) leaveStandIns(now time.Duration, conns []*Conn) map[*Conn]*Conn {
 		if conn.visits {
 			c.commands.visits.open--
 		}
-		c.Closed(now, standIn)
+		c.detach(now, standIn)
 	}
 	return standIns
 }

@@ -57,7 +57,8 @@ Request numbers start again in each session. Without --session, --request means
 the live session, or else the last one that wrote anything, and the answer is
 "unknown" if that session did not reach the number and another may have.
 
-It also lists what each edge has lately refused that credential, by any protocol.
+It also lists what each edge has lately refused that credential, by any protocol,
+and why its connections have ended.
 
 Without a quorum, only what no later entry can change is given as an answer.`,
 		Example: `  harrowgate credential inspect gw-17 --dir grid
@@ -226,7 +227,7 @@ func (in *inspection) stateFindings(seen *admin.Credential, held *pki.Credential
 		findings = append(findings, fmt.Sprintf("edge %d throttles it: %v", t.Edge, t.Cause))
 	}
 	for _, r := range in.Refusals {
-		findings = append(findings, r.describe())
+		findings = append(findings, r.describe("refused it"))
 	}
 	return findings
 }
@@ -263,14 +264,12 @@ func (in *inspection) write(w io.Writer) {
 	for _, finding := range in.Findings {
 		fmt.Fprintf(w, "Note: %s.\n", finding)
 	}
-	if len(in.Unasked) > 0 {
-		fmt.Fprintf(w, "These edges did not say what they have refused: %s.\n", strings.Trim(fmt.Sprint(in.Unasked), "[]"))
-	}
+	in.writeHistory(w)
 	if !in.Current {
 		fmt.Fprintln(w, "No replica in reach is known to be current, so all of this may be out of date.")
 	} else if len(in.Findings) == 0 {
 		fmt.Fprintf(w, "The replicas show nothing against %s, and no edge that answered remembers refusing it. "+
-			"An edge forgets when it restarts, and cannot tell whose handshake has failed.\n", cli.Quote(in.Name))
+			"An edge cannot tell whose handshake has failed.\n", cli.Quote(in.Name))
 	}
 }
 

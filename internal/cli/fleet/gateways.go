@@ -15,6 +15,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/cli"
+	"corvale.example/harrowgate/internal/edge/refusals"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/question"
 )
@@ -24,8 +25,8 @@ const batchesAhead = 6
 
 func newGatewaysCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "gateways --silent DURATION",
-		Short: "List the gateways that have stored nothing for some time",
+		Use:   "gateways --silent DURATION | --refused | --flapping",
+		Short: "List the gateways that store nothing, are refused, or keep reconnecting",
 		Long: `List the gateways that have stored no record for some time, by the cluster's clock.
 
 It asks about every gateway that was issued from this folder and is not revoked,
@@ -36,16 +37,27 @@ time of the gateway's last record if that is known:
   never     it has never stored a record
   unknown   the cluster cannot tell, as just after an upgrade or a restore
 
-With --json each is a line of JSON. The totals go to standard error.`,
-		Example: "  harrowgate gateways --silent 1h --dir grid\n  harrowgate gateways --silent 2d --list feeder-12.csv --dir grid",
+With --json each is a line of JSON. The totals go to standard error.
+
+--refused and --flapping ask the edges instead. They rank credentials by their
+refusals, or by their connections that have ended, in this hour and the last.`,
+		Example: "  harrowgate gateways --silent 1h --dir grid\n  harrowgate gateways --silent 2d --list feeder-12.csv --dir grid\n  harrowgate gateways --refused --dir grid",
 		Args:    cobra.NoArgs,
 	}
 	var span config.Duration
 	cmd.Flags().Var(&span, "silent", "for how long a gateway must have stored nothing")
 	list := cli.NewNameSource(cmd)
+	refused := cmd.Flags().Bool("refused", false, "rank the credentials that the edges have lately refused")
+	flapping := cmd.Flags().Bool("flapping", false, "rank the gateways by their connections that have lately ended")
+	cmd.MarkFlagsMutuallyExclusive("silent", "refused", "flapping")
+	cmd.MarkFlagsMutuallyExclusive("list", "refused", "flapping")
 	cli.OnClusterInSteps(cmd, func(ctx context.Context, op *cli.Operator, _ []string) error {
-		if span.Duration <= 0 {
-			return errors.New("give --silent a length of time, such as 1h or 2d")
+		if *refused {
+			return printRanking(ctx, op, refusals.RefusedPath)
+		} else if *flapping {
+			return printRanking(ctx, op, refusals.FlappingPath)
+		} else if span.Duration <= 0 {
+			return errors.New("give --silent a length of time, such as 1h or 2d; or give --refused or --flapping")
 		} else if list.Column != "" && list.File == "" {
 			return cli.ErrColumnAlone
 		}
@@ -58,7 +70,7 @@ With --json each is a line of JSON. The totals go to standard error.`,
 			out.counts[question.Silent], out.counts[question.Never], out.counts[question.Unknown])
 		return nil
 	})
-	cmd.Flags().Lookup("json").Usage = "print each gateway as a line of JSON"
+	cmd.Flags().Lookup("json").Usage = "print each silent gateway as a line of JSON, or a ranking as one object"
 	return cmd
 }
 

@@ -71,6 +71,7 @@ func (a *Arrival) Open(ring *seal.Ring, unix uint32, route Route, datagram []byt
 	route.Priority = h.Priority
 	a.identity = edge.Identity{
 		Name: h.Name, Role: edge.Gateway, Topics: h.Topics, Follow: h.Follow, Priority: h.Priority, Issued: h.Issued, Precedents: h.Precedents, Speaks: wire.Format2,
+		From: route.Gateway.Addr().Unmap(),
 	}
 	if h.Format6 {
 		a.identity.Speaks = wire.Format6

@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/edge/refusals"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -45,4 +46,14 @@ func (c *call) latestRefusals() error {
 	}
 	c.respond(http.StatusOK, c.hub.Refusals.Of(name))
 	return nil
+}
+
+func ranking(rank func(*refusals.Book) refusals.Ranking) func(*call) error {
+	return func(c *call) error {
+		if err := c.requireAdmin(); err != nil {
+			return err
+		}
+		c.respond(http.StatusOK, rank(c.hub.Refusals))
+		return nil
+	}
 }

@@ -91,7 +91,7 @@ func (c *call) fail(err error) {
 	reason := edge.Reason(err)
 	r := failure(wire.Invalid, reason.Text)
 	if reason.Code != wire.CodeBusy && c.refusal == nil { // the core has noted a refused connection
-		c.hub.Refusals.Note(c.identity.Name, refusals.Refusal{Door: refusals.HTTPS, Topic: cmp.Or(c.query.Get("topic"), c.query.Get("prefix")), Reason: reason.Text})
+		c.hub.Refusals.Note(c.identity.Name, c.identity.From, refusals.Refusal{Door: refusals.HTTPS, Topic: cmp.Or(c.query.Get("topic"), c.query.Get("prefix")), Reason: reason.Text})
 	}
 	if other, ok := errors.AsType[*otherClusterError](err); ok {
 		r.Cursor = other.resume.String()

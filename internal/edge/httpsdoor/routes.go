@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/edge/refusals"
 	"corvale.example/harrowgate/internal/edge/upload"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/proto/question"
@@ -60,7 +61,9 @@ var allRoutes = []route{
 	{http.MethodGet, "/v1/gateways/tag", []string{"name", "tag"}, (*call).storedTag},
 	{http.MethodGet, "/v1/admin/status", nil, (*call).status},
 	{http.MethodGet, "/v1/admin/throttled", nil, (*call).throttled},
-	{http.MethodGet, "/v1/admin/refusals", []string{"name"}, (*call).latestRefusals},
+	{http.MethodGet, refusals.HistoryPath, []string{"name"}, (*call).latestRefusals},
+	{http.MethodGet, refusals.RefusedPath, nil, ranking((*refusals.Book).Refused)},
+	{http.MethodGet, refusals.FlappingPath, nil, ranking((*refusals.Book).Flapping)},
 	{http.MethodPost, admin.PathCertificate, nil, (*call).takeCertificate},
 	{http.MethodGet, renewal.PostdatedPath, nil, (*call).postdated},
 	{http.MethodPost, renewal.UsesPath, nil, (*call).uses},

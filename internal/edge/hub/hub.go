@@ -7,6 +7,7 @@ package hub
 import (
 	"crypto/tls"
 	"log/slog"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -95,7 +96,11 @@ func (h *Hub) release(signals []chan struct{}, sends []func()) ([]chan struct{},
 		// They are noted first, so that a client that has its answer can be inspected.
 		sends = slices.Insert(sends, 0, func() {
 			for _, r := range refused {
-				h.Refusals.Note(r.Credential, r.Refusal)
+				if r.Ended {
+					h.Refusals.NoteEnd(r.Credential, r.From, r.Door, r.Reason)
+				} else {
+					h.Refusals.Note(r.Credential, r.From, r.Refusal)
+				}
 			}
 		})
 	}
@@ -144,8 +149,9 @@ func Identify(conn *tls.Conn) (edge.Identity, error) {
 	if err != nil {
 		return edge.Identity{}, err
 	}
+	from, _ := netip.ParseAddrPort(conn.RemoteAddr().String()) // it is only shown
 	return edge.Identity{
 		Name: id.Name, Role: edge.Role(id.Role), Topics: id.Topics, Follow: id.Follow, Priority: id.Priority, Issued: id.Issued, Precedents: id.Precedents,
-		Speaks: wire.FormatSpoken(state.NegotiatedProtocol), Expires: uint64(state.PeerCertificates[0].NotAfter.UnixMilli()),
+		Speaks: wire.FormatSpoken(state.NegotiatedProtocol), Expires: uint64(state.PeerCertificates[0].NotAfter.UnixMilli()), From: from.Addr().Unmap(),
 	}, nil
 }

@@ -94,9 +94,12 @@ func (s *Seat) Open(now time.Duration, terms *edge.Terms, closer edge.Mover) (co
 }
 
 // Leave closes the connection that Open made, if there is one. The seat's hub is locked.
-func (s *Seat) Leave(now time.Duration) {
+func (s *Seat) Leave(now time.Duration) { s.LeaveFor(now, "") }
+
+// LeaveFor is Leave with a reason, as in edge.Core.ClosedFor.
+func (s *Seat) LeaveFor(now time.Duration, why string) {
 	if s.conn != nil {
-		s.Hub().Core.Closed(now, s.conn)
+		s.Hub().Core.ClosedFor(now, s.conn, why)
 		s.conn = nil
 	}
 }

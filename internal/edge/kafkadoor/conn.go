@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"sync"
@@ -90,14 +91,16 @@ func (d *Door) serve(ctx context.Context, secure *tls.Conn, socket *accept.Socke
 	}
 	end(err)
 	var network net.Error
+	var why string
 	if err = context.Cause(ctx); !errors.Is(err, io.EOF) && !errors.Is(err, context.Canceled) && !errors.As(err, &network) {
 		c.warn("closed a Kafka connection", "reason", err)
+		why = fmt.Sprint(err)
 	}
 	for _, s := range c.streams {
 		s.close()
 	}
 	for h, entered := range c.entered {
-		h.Core.Closed(h.Lock(), entered)
+		h.Core.ClosedFor(h.Lock(), entered, why)
 		h.Unlock()
 	}
 }
@@ -108,7 +111,7 @@ func (c *conn) warn(message string, args ...any) {
 
 // refused notes a refusal for the operator.
 func (c *conn) refused(topic, reason string) {
-	c.door.groups.Now().Set[0].Hub.Refusals.Note(c.identity.Name, refusals.Refusal{Door: refusals.Kafka, Topic: topic, Reason: reason})
+	c.door.groups.Now().Set[0].Hub.Refusals.Note(c.identity.Name, c.identity.From, refusals.Refusal{Door: refusals.Kafka, Topic: topic, Reason: reason})
 }
 
 // enter must succeed before a group is used, so that a revocation there ends the connection.

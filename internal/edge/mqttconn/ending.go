@@ -40,6 +40,14 @@ func (c *Conn) Closed(now time.Duration) {
 	c.end(nil)
 }
 
+// WhyEnded returns the edge's reason for ending the connection, or nothing if it had none.
+func (c *Conn) WhyEnded() string {
+	if why := cmp.Or(c.farewell, c.aborted); why != nil {
+		return why.Text
+	}
+	return ""
+}
+
 // Replaced reports that a later connection of the same client has been granted.
 func (c *Conn) Replaced(now time.Duration) {
 	c.now = now

@@ -211,7 +211,7 @@ func (c *client) log(note mqttconn.Note) {
 	message, args := fmt.Sprintf("MQTT: %s (reason %#02x)", note.What, note.Why.Reason), []any{"credential", c.identity.Name, "why", note.Why.Text}
 	passing := slices.Contains([]mqtt.Reason{mqtt.Unavailable, mqtt.Busy, mqtt.ShuttingDown, mqtt.Silent, mqtt.TakenOver}, note.Why.Reason)
 	if note.Why.Reason.Failed() && !passing && !note.ByClient && note.Why != c.coreRefusal.Load() {
-		c.home.hub.Refusals.Note(c.identity.Name, refusals.Refusal{Door: refusals.MQTT, Topic: note.Topic, Reason: note.Why.Text})
+		c.home.hub.Refusals.Note(c.identity.Name, c.identity.From, refusals.Refusal{Door: refusals.MQTT, Topic: note.Topic, Reason: note.Why.Text})
 	}
 	if !note.Loss && passing {
 		c.home.hub.Sparse.Warn(message, args...)
@@ -394,8 +394,11 @@ func (c *client) leave() {
 		guest.Leave()
 	}
 	if c.conn != nil {
+		c.mu.Lock()
+		why := c.logic.WhyEnded()
+		c.mu.Unlock()
 		h, now := c.seat.Lock()
-		c.seat.Leave(now)
+		c.seat.LeaveFor(now, why)
 		c.mu.Lock()
 		c.reportEnd()
 		c.mu.Unlock()

@@ -1,10 +1,10 @@
-// Package refusals remembers what an edge has lately refused each credential, for an operator who asks why a device stores nothing.
-// It also counts and logs the refusals of each door. It is lost when the edge stops, and no promise depends on it.
+// Package refusals remembers what an edge has lately refused each credential, and why its connections have ended, for an operator
+// who asks why a device stores nothing. It also counts and logs the refusals of each door. It is lost when the edge stops, and no promise depends on it.
 package refusals
 
 import (
 	"maps"
-	"slices"
+	"net/netip"
 	"strings"
 	"sync"
 	"time"
@@ -25,16 +25,18 @@ const (
 // Doors lists them all.
 var Doors = []Door{TLS, Datagram, HTTPS, MQTT, Kafka}
 
+// The paths at which an edge gives operators a History, and a Ranking of either sort.
 const (
-	// PerCredential is how many different refusals are kept for one credential.
-	PerCredential = 4
-	// MaxCredentials bounds the credentials that are kept. Half as many, those refused last, always are.
-	MaxCredentials = 1 << 15
-	// maxText bounds the bytes of a topic or a reason.
-	maxText = 255
+	HistoryPath  = "/v1/admin/refusals"
+	RefusedPath  = "/v1/admin/refused"
+	FlappingPath = "/v1/admin/flapping"
 )
 
+// maxText bounds the bytes of a topic or a reason.
+const maxText = 255
+
 // A Refusal is a request or a connection that was turned down for good. One that is told to try again is none.
+// The end of a connection has the same fields.
 type Refusal struct {
 	Door   Door   `json:"door"`
 	Topic  string `json:"topic,omitempty"` // or prefix, if it had one
@@ -44,23 +46,34 @@ type Refusal struct {
 // An Entry is a Refusal that may have recurred.
 type Entry struct {
 	Refusal
-	Last  time.Time `json:"last"`
-	Count uint64    `json:"count"`
+	First   time.Time  `json:"first"`
+	Last    time.Time  `json:"last"`
+	Count   uint64     `json:"count"`
+	Address netip.Addr `json:"address,omitzero"` // the client's, at the last time
 }
 
-// A Book has one edge's refusals. It is safe for concurrent use.
+// A History is what one edge remembers of one credential. Each list has the newest first.
+type History struct {
+	Refusals       []Entry `json:"refusals"`
+	Disconnections []Entry `json:"disconnections"`
+	// Since is when the edge started, or last had to forget some credentials. Earlier events may be missing.
+	Since time.Time `json:"since"`
+}
+
+// A Book has one edge's refusals and disconnections. It is safe for concurrent use.
 type Book struct {
 	warn func(message string, args ...any)
 
+	// They are apart, so that a storm of connections pushes out no refusal.
+	refused, ended *ledger
+
 	mu     sync.Mutex
 	counts map[Door]uint64
-	// When recent is full it replaces older, so the credentials that were refused longest ago are forgotten.
-	recent, older map[string][]Entry
 }
 
 // New returns an empty Book. It logs through warn, which must limit the rate of each message.
 func New(warn func(message string, args ...any)) *Book {
-	b := &Book{warn: warn, counts: map[Door]uint64{}, recent: map[string][]Entry{}}
+	b := &Book{warn: warn, counts: map[Door]uint64{}, refused: newLedger(time.Now()), ended: newLedger(time.Now())}
 	for _, door := range Doors {
 		b.counts[door] = 0
 	}
@@ -68,29 +81,18 @@ func New(warn func(message string, args ...any)) *Book {
 }
 
 // Note counts, logs and remembers a refusal.
-func (b *Book) Note(credential string, r Refusal) {
+func (b *Book) Note(credential string, from netip.Addr, r Refusal) {
 	r.Topic, r.Reason = shorten(r.Topic), shorten(r.Reason)
-	b.remember(credential, r, time.Now())
-	b.warn("refused a client of the "+string(r.Door)+" door", "credential", credential, "topic", r.Topic, "reason", r.Reason)
+	b.mu.Lock()
+	b.counts[r.Door]++
+	b.mu.Unlock()
+	b.refused.add(credential, from, r, time.Now())
+	b.warn("refused a client of the "+string(r.Door)+" door", "credential", credential, "address", from, "topic", r.Topic, "reason", r.Reason)
 }
 
-func (b *Book) remember(credential string, r Refusal, now time.Time) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.counts[r.Door]++
-	entries, isRecent := b.recent[credential]
-	if !isRecent {
-		entries = b.older[credential]
-		if len(b.recent) == MaxCredentials/2 {
-			b.recent, b.older = map[string][]Entry{}, b.recent
-		}
-	}
-	entry := Entry{r, now, 1}
-	if at := slices.IndexFunc(entries, func(e Entry) bool { return e.Refusal == r }); at >= 0 {
-		entry.Count += entries[at].Count
-		entries = slices.Delete(entries, at, at+1)
-	}
-	b.recent[credential] = slices.Insert(entries[:min(len(entries), PerCredential-1)], 0, entry)
+// NoteEnd remembers that a connection has ended.
+func (b *Book) NoteEnd(credential string, from netip.Addr, door Door, reason string) {
+	b.ended.add(credential, from, Refusal{Door: door, Reason: shorten(reason)}, time.Now())
 }
 
 // shorten returns a copy, so that the Book keeps no request's memory.
@@ -98,16 +100,21 @@ func shorten(text string) string {
 	return strings.Clone(strings.ToValidUTF8(text[:min(len(text), maxText)], "?"))
 }
 
-// Of returns a credential's latest refusals, the newest first.
-func (b *Book) Of(credential string) []Entry {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	entries, isRecent := b.recent[credential]
-	if !isRecent {
-		entries = b.older[credential]
+// Of returns a credential's history.
+func (b *Book) Of(credential string) (h History) {
+	var since time.Time
+	h.Refusals, h.Since = b.refused.of(credential)
+	if h.Disconnections, since = b.ended.of(credential); since.After(h.Since) {
+		h.Since = since
 	}
-	return append([]Entry{}, entries...)
+	return h
 }
+
+// Refused ranks the credentials by their refusals.
+func (b *Book) Refused() Ranking { return b.refused.rank(time.Now()) }
+
+// Flapping ranks the credentials by the connections of theirs that have ended.
+func (b *Book) Flapping() Ranking { return b.ended.rank(time.Now()) }
 
 // Counts returns how many refusals each door has had.
 func (b *Book) Counts() map[Door]uint64 {

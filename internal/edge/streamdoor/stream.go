@@ -93,7 +93,7 @@ func (st *stream) turnAway(reason *wire.Error) {
 		return
 	}
 	if st.conn != nil {
-		h.Core.Closed(now, st.conn)
+		h.Core.ClosedFor(now, st.conn, reason.Text)
 	}
 	st.Close(reason)
 }
