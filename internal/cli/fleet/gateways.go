@@ -52,13 +52,14 @@ refusals, or by their connections that have ended, in this hour and the last.`,
 	cmd.MarkFlagsMutuallyExclusive("silent", "refused", "flapping")
 	cmd.MarkFlagsMutuallyExclusive("list", "refused", "flapping")
 	cli.OnClusterInSteps(cmd, func(ctx context.Context, op *cli.Operator, _ []string) error {
-		if *refused {
+		switch {
+		case *refused:
 			return printRanking(ctx, op, refusals.RefusedPath)
-		} else if *flapping {
+		case *flapping:
 			return printRanking(ctx, op, refusals.FlappingPath)
-		} else if span.Duration <= 0 {
+		case span.Duration <= 0:
 			return errors.New("give --silent a length of time, such as 1h or 2d; or give --refused or --flapping")
-		} else if list.Column != "" && list.File == "" {
+		case list.Column != "" && list.File == "":
 			return cli.ErrColumnAlone
 		}
 		out := &silenceWriter{out: bufio.NewWriterSize(cmd.OutOrStdout(), cli.WriteBytes), json: op.JSON, counts: map[string]int{}}

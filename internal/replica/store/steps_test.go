@@ -29,7 +29,7 @@ func stepOf(gateway, step int, heard wire.Commit) []byte {
 
 // extendBySteps adds to the expected log an entry with so many steps of some gateways, each drawn at random.
 func (r *rig) extendBySteps(format wire.Format, gateways, count int) []vsr.Entry {
-	parent, buf, waited := r.want[r.top()].Header, make([]byte, vsr.HeaderSize), time.Duration(r.rng.Int64N(int64(2*time.Millisecond)))
+	parent, buf, waited := r.want[r.top()].Header, bytes.Repeat([]byte{0}, vsr.HeaderSize), time.Duration(r.rng.Int64N(int64(2*time.Millisecond)))
 	h := vsr.Header{
 		Parent: parent.Sum, View: r.view, Op: parent.Op + 1, Commit: parent.Op, Last: parent.Last + wire.Commit(count), Numbers: uint32(count),
 		Kind: vsr.KindBatch, Format: uint8(format), Time: parent.Time + waited, Clock: parent.Clock + uint64(waited.Milliseconds()),
