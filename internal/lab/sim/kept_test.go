@@ -66,7 +66,8 @@ func TestAnMQTTGatewayWhoseHeldRecordsAreKeptFreesAFullDisk(t *testing.T) {
 					w.stored("b/0")
 				}
 				writeUnread("b/1", room/2)
-				for w.oracle.reference.Stats().RetainedBytes < p.DiskBudget*2/3 {
+				// Only what follows those is sure to stay. It keeps the lowered budget large enough for them to be kept.
+				for last := w.stored("b/0"); new(w.oracle.reference.Keeping()).Behind(last.commit) < p.DiskBudget/2; {
 					w.stored("b/0")
 				}
 				// The budget is lowered until the reserve is used further than gateways with unread records may go.
