@@ -17,6 +17,8 @@ The cut now stops at the slowest gateway's position in each topic, or at its hol
 
 That command gives up all that has been stored so far, and not only the stretch in the way. Otherwise a flood of commands would be copied a room's worth at a time, and each copy would push the limit further. So at most one room is copied in vain for each turn of the log.
 
+On real processes, with budgets of 64 MiB, 40 offline gateways each had a command among unread readings. A limit of 16 MiB was set once writers were refused, a replica was killed, and 60 MB more were written. In one run of each, all 40 then got their command, against none with 0.6.0. The log took 16.8 MiB, against 16.7.
+
 ## What it costs
 
 - A flood of unread commands keeps the log over its limit for 5 s in each turn, and a later single command that was stored before that moment is lost with it.
