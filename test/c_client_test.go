@@ -156,6 +156,15 @@ func (d *cDevice) expectStored(payloads ...string) {
 	}
 }
 
+func (d *cDevice) awaitPosition(commit uint64) {
+	d.eventually("the command is confirmed", func() error {
+		if got := commandJSON[struct{ Consumers []struct{ Position uint64 } }](d.cluster, "consumers").Consumers; len(got) != 1 || got[0].Position < commit {
+			return fmt.Errorf("the positions are %+v", got)
+		}
+		return nil
+	})
+}
+
 func (d *cDevice) certificate() *pki.Credential {
 	credential, err := pki.Load(d.file("pem"))
 	d.must(err)
@@ -275,6 +284,16 @@ func TestTheCMeterHearsAndConfirmsCommands(t *testing.T) {
 		d.hear(p, "oversized", "")
 		room.awaitFates(wake+"oversized", 0, 0, 0, 0, 1)
 
+		// On a slow machine a command may come before the lead.
+		brought, sent := room.atEdges("commands_brought_total"), 0
+		room.eventually("a wake-up brings its command", func() error {
+			sent++
+			order(fmt.Sprint("brought", sent), "open", time.Hour)
+			d.hear(p, "command", "open")
+			room.awaitFates(fmt.Sprint(wake, "brought", sent), 0, 1, 0, 0, 0)
+			return mentions(fmt.Sprint(room.atEdges("commands_brought_total") > brought), listOf("true"))
+		})
+
 		// Any one edge wakes it, and a reboot repeats nothing.
 		d.cutPower(p)
 		p = d.listen(wake, "--max-line", "4000")
@@ -318,6 +337,29 @@ func TestASleepingCMeterGetsItsCommandsWithAWriteAlsoWithoutUDP(t *testing.T) {
 	}
 }
 
+func TestTheCMeterGoesOnWhenItsCommandsAreDiscardedOrItsPositionDeleted(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	d, control := c.cDevice(cmeter.BuildSanitized(t, cmeter.OpenSSL), "m"), c.client("control", 1)
+	hearAndConfirm := func(payload string) string {
+		sent := c.publish(control, "commands/m/valve", payload)
+		p := d.listen("tcp")
+		d.hear(p, "command", payload)
+		d.awaitPosition(uint64(sent.Commit))
+		d.cutPower(p)
+		return p.Log()
+	}
+	hearAndConfirm("first")
+	c.publish(control, "commands/m/valve", "discarded")
+	c.command(argv("topics commands/ --delete --discard"))
+	c.must(mentions(hearAndConfirm("second"), listOf("may have been missed")))
+	c.command(argv("consumers delete commands --owner m"))
+	hearAndConfirm("third")
+
+	// With new flash it goes on from its position.
+	c.must(os.Remove(d.file("state")))
+	hearAndConfirm("fourth")
+}
+
 func TestTheCMeterGoesOnThroughASplit(t *testing.T) {
 	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	d := c.cDevice(cmeter.BuildSanitized(t, cmeter.OpenSSL), movedName("m"))
@@ -354,12 +396,7 @@ func TestTheCMeterRunsNoCommandTwiceAfterASalvage(t *testing.T) {
 	d.store(p, "lost")
 	command("lost")
 	lost := d.hear(p, "command", "lost")
-	c.eventually("the command is confirmed", func() error {
-		if got := commandJSON[struct{ Consumers []struct{ Position uint64 } }](c, "consumers").Consumers; len(got) != 1 || got[0].Position < lost.Commit {
-			return fmt.Errorf("the positions are %+v", got)
-		}
-		return nil
-	})
+	d.awaitPosition(lost.Commit)
 	d.cutPower(p)
 	restore()
 
@@ -419,7 +456,7 @@ func (d *cDevice) expectDistrust(edge string) {
 	p := d.boot("--edges", edge)
 	_, err := fmt.Fprintln(p.Input, strings.Repeat("astray", 2000))
 	d.must(err)
-	d.eventually("the meter refuses the edge", func() error { return mentions(p.Log(), listOf("an edge is revoked, or its cluster has been replaced")) })
+	d.eventually("the meter refuses the edge", func() error { return mentions(p.Log(), listOf("is revoked, or its cluster has been replaced")) })
 	d.cutPower(p)
 }
 

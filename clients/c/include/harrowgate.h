@@ -38,7 +38,7 @@ typedef enum {
     HG_ERR_REVOKED,        /* the device's certificate */
     HG_ERR_FORBIDDEN,      /* the credential is not a gateway's, or may not follow the prefix */
     HG_ERR_POSITION,       /* the position's name is in use for another prefix, or there are too many names */
-    HG_ERR_UNTRUSTED_EDGE, /* the edge is revoked, or its cluster has been replaced */
+    HG_ERR_UNTRUSTED_EDGE, /* the edge's certificate has ended or is revoked, or its cluster is replaced */
     HG_ERR_PROTOCOL,       /* an edge has sent something malformed, or says that the device has */
     HG_ERR_RENEWAL         /* the certificate is due for renewal, and an attempt has failed */
 } hg_status;
@@ -128,7 +128,7 @@ typedef struct {
 /* Loads the state from flash, or begins a new one on flash that has none. It sends nothing. */
 hg_status hg_open(hg_client *client, const hg_config *config);
 
-/* Closes the connections. It saves nothing, so cutting the power does as well. */
+/* Closes the connections, and stops listening. It saves nothing, so cutting the power is as safe. */
 void hg_close(hg_client *client);
 
 /* Takes one write. With HG_OK it is in flash, and hg_poll carries it to an outcome through any reboot. label

@@ -176,10 +176,13 @@ typedef struct {
     hg_post_state state;
     hg_sent sent;
     uint8_t edge, repeats;
+    bool is_short; /* its edge knows the short exchange */
     bool line_open, line_begun;
     bool spread; /* its checks are out of step with the other posts' */
     uint64_t due, told_at, failing_since;
-    uint8_t inbox[2 + 64], got; /* src/line.c */
+    /* src/line.c */
+    uint16_t got;
+    uint8_t inbox[2 + 60];
 } hg_post;
 
 /* src/renewal.c */
@@ -209,6 +212,10 @@ typedef struct {
     hg_reader reader;
     hg_renewal renewal;
     hg_store store;
+    struct {
+        hg_post *post;  /* whose wake-up brings the command, or NULL */
+        hg_place place; /* of its registration */
+    } lead;
     struct {
         uint64_t since, read_at;
     } unwoken; /* while no post is registered */

@@ -114,6 +114,7 @@ bool hg_parse_certificate(hg_bytes der, hg_certificate *certificate) {
     certificate->fragment = uri.rest;
     certificate->issued_ns = number_in(certificate, "issued");
     certificate->began_ns = hg_max(certificate->issued_ns, number_in(certificate, "renewed"));
+    certificate->began = (uint32_t)(certificate->began_ns / 1000000000);
     return ours && certificate->issued_ns != 0 && in.rest.size == 0;
 }
 

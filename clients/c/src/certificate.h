@@ -4,15 +4,13 @@
 
 #include "bytes.h"
 
-#define HG_NANOSECONDS_IN_A_SECOND 1000000000U
-
 /* Its bytes lie in the DER. The URI is harrowgate://HOST/PATH?QUERY#FRAGMENT. */
 typedef struct {
     hg_bytes name;
     hg_bytes host, path, query, fragment;
-    uint32_t ends;      /* in Unix seconds */
-    uint64_t issued_ns; /* the same in all renewals */
-    uint64_t began_ns;  /* when this one was signed */
+    uint32_t began, ends; /* in Unix seconds */
+    uint64_t issued_ns;   /* the same in all renewals */
+    uint64_t began_ns;    /* when this one was signed */
 } hg_certificate;
 
 bool hg_parse_certificate(hg_bytes der, hg_certificate *certificate);

@@ -141,9 +141,7 @@ hg_status hg_open(hg_client *client, const hg_config *config) {
 
 void hg_close(hg_client *client) {
     hg_hang_up(client);
-    for (size_t i = 0; i < HG_LINES; i++) {
-        hg_line_close(client, &client->posts[i]);
-    }
+    hg_posts_close(client);
     client->stopped = true;
 }
 

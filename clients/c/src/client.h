@@ -56,6 +56,8 @@ void hg_reader_refused(hg_client *c, hg_status cause);
 uint64_t hg_reader_next_id(hg_client *c);
 /* Takes a Delivery's body, which may be in the command buffer already. Returns false if it is malformed. */
 bool hg_reader_take(hg_client *c, hg_bytes body, bool cut);
+/* Takes a Delivery that answers an Await for the present place, which was sent at a time. */
+void hg_reader_take_brought(hg_client *c, hg_bytes body, uint64_t asked_at);
 bool hg_reader_event(hg_client *c, hg_event *event);
 
 /* position.c */
@@ -111,8 +113,8 @@ typedef struct {
 
 bool hg_has_ticket(const hg_client *c);
 void hg_drop_ticket(hg_client *c);
-/* The bytes of a request beside its frame. */
-size_t hg_datagram_overhead(const hg_client *c);
+/* Pads a frame so that its request by UDP pays for the largest reply. */
+void hg_datagram_pad(const hg_client *c, hg_frame *frame);
 /* Seals a frame for an edge in client->packet, and notes the request in sent. */
 hg_bytes hg_datagram_seal(hg_client *c, const hg_frame *frame, uint8_t edge, hg_sent *sent);
 /* Sends a frame by UDP, in pieces if need be, and returns their number. */
@@ -146,6 +148,8 @@ void hg_posts_tend(hg_client *c);
 bool hg_posts_are_busy(const hg_client *c);
 /* Has every post register again, since its ticket is gone. */
 void hg_posts_restart(hg_client *c);
+/* Withdraws the lead, for which the cluster would go on counting the device as online. */
+void hg_posts_close(hg_client *c);
 void hg_post_take_reply(hg_client *c, hg_post *post, const hg_reply *reply);
 void hg_post_echoed(hg_client *c, hg_post *post);
 void hg_post_fail(hg_client *c, hg_post *post);

@@ -33,6 +33,9 @@ static void take_failure(hg_client *c, int code) {
 void hg_dial(hg_client *c, bool for_renewal) {
     const hg_platform *platform = c->config.platform;
     hg_connection *n = &c->connection;
+    if (hg_since(c, n->dial_at) > HG_MINUTE) { /* the last failures were of another time */
+        n->failures = 0;
+    }
     /* A dial for a routine reason goes to any edge. So the fleet spreads back over edges that have returned.
      */
     if (n->failures == 0) {

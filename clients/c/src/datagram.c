@@ -27,8 +27,13 @@ void hg_drop_ticket(hg_client *c) {
     hg_posts_restart(c);
 }
 
-size_t hg_datagram_overhead(const hg_client *c) {
+static size_t request_overhead(const hg_client *c) {
     return 3U + c->pass.ticket_size + HG_NONCE_SIZE + STAMP + HG_TAG_SIZE;
+}
+
+void hg_datagram_pad(const hg_client *c, hg_frame *frame) {
+    size_t least = HG_MAX_DATAGRAM / 3, overhead = request_overhead(c);
+    hg_pad_frame(frame, least > overhead ? least - overhead : 0);
 }
 
 /* Begins a request in the client's packet. Its frame is to be appended. */
@@ -66,7 +71,7 @@ hg_bytes hg_datagram_seal(hg_client *c, const hg_frame *frame, uint8_t edge, hg_
 
 unsigned hg_datagram_send(hg_client *c, const hg_frame *frame, uint8_t edge, unsigned errand) {
     const hg_platform *platform = c->config.platform;
-    size_t size = hg_frame_size(frame), room = HG_MAX_DATAGRAM - hg_datagram_overhead(c);
+    size_t size = hg_frame_size(frame), room = HG_MAX_DATAGRAM - request_overhead(c);
     size_t count = size <= room ? 1 : (size - 1) / (room - PIECE_HEAD) + 1;
     uint8_t id[8];
     if (count > 1) {
@@ -121,8 +126,10 @@ static bool open_hint(hg_client *c, hg_sent *sent, hg_reply *reply) {
     }
     sent->hinted = true;
     reply->kind = HG_REPLY_HINT;
-    if (c->now >= c->datagrams.young_to) { /* an edge may not have the key of a new ticket yet */
+    /* An edge may not have the key of a new ticket yet. */
+    if (c->now >= c->datagrams.young_to && !c->datagrams.doubted) {
         c->datagrams.doubted = true;
+        c->connection.dial_at = 0; /* any outage is over */
     }
     return true;
 }

@@ -23,7 +23,8 @@ enum {
     RECORD_JUDGEMENT = 1L << 30,
     JUDGED_EXPIRED = 1,
 
-    NEWS_REGISTERED = 1
+    NEWS_REGISTERED = 1,
+    NEWS_SHORT = 8
 };
 
 bool hg_decode_frame(hg_bytes frame, uint8_t *type, hg_bytes *body) {
@@ -175,7 +176,9 @@ bool hg_decode_positioned(hg_bytes body, hg_positioned *positioned) {
 bool hg_decode_news(hg_bytes body, hg_news *news) {
     hg_input in = hg_input_of(body);
     news->result = hg_take_u8(&in);
-    news->registered = hg_take_u8(&in) & NEWS_REGISTERED;
+    uint8_t flags = hg_take_u8(&in);
+    news->registered = flags & NEWS_REGISTERED;
+    news->is_short = flags & NEWS_SHORT;
     news->newest = hg_take_u64(&in);
     return !in.overrun;
 }

@@ -24,7 +24,7 @@ const char *hg_describe(hg_status status) {
     case HG_ERR_UNREACHABLE:
         return "an edge cannot be reached";
     case HG_ERR_REJECTED:
-        return "an edge and this device do not accept each other's certificates: one has ended, or is of another cluster";
+        return "an edge and this device do not accept each other's certificates: the device's has ended, or one is of another cluster";
     case HG_ERR_REVOKED:
         return "the certificate is revoked";
     case HG_ERR_FORBIDDEN:
@@ -32,7 +32,7 @@ const char *hg_describe(hg_status status) {
     case HG_ERR_POSITION:
         return "the position's name is in use for another prefix, or there are too many names";
     case HG_ERR_UNTRUSTED_EDGE:
-        return "an edge is revoked, or its cluster has been replaced";
+        return "an edge's certificate has ended or is revoked, or its cluster has been replaced";
     case HG_ERR_PROTOCOL:
         return "an edge and this device do not understand each other";
     case HG_ERR_RENEWAL:

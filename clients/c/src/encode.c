@@ -3,6 +3,7 @@
 
 enum {
     FETCH_HAS_PLACE = 16,
+    LISTEN_STANDBY = 2,
     POSITION_OPEN = 1,
     POSITION_ADVANCE = 2,
     POSITION_ADVANCE_PAST_WITHHELD = 7,
@@ -172,20 +173,38 @@ void hg_encode_fetch(hg_frame *frame, uint64_t id, hg_place place, hg_bytes pref
     end(frame, &out);
 }
 
-void hg_encode_collect(hg_frame *frame, uint64_t id, hg_place place, hg_bytes prefix, size_t least_size) {
+void hg_encode_collect(hg_frame *frame, uint64_t id, hg_place place, hg_bytes prefix) {
     hg_output out = begin(frame, HG_TYPE_COLLECT);
     hg_put_u16(&out, 0);
     put_fetch(&out, id, place, prefix);
     hg_set_number(frame->head + HG_FRAME_HEADER, out.size - HG_FRAME_HEADER - 2, 2);
-    frame->padding = least_size > out.size ? least_size - out.size : 0;
     end(frame, &out);
 }
 
-void hg_encode_listen(hg_frame *frame, uint32_t id, uint64_t after, uint16_t seconds, hg_bytes prefix) {
-    hg_output out = begin(frame, HG_TYPE_LISTEN);
+void hg_encode_listen(hg_frame *frame, const hg_listen *listen) {
+    hg_output out = begin(frame, listen->leads ? HG_TYPE_AWAIT : HG_TYPE_LISTEN);
+    hg_put_u32(&out, listen->id);
+    hg_put_u64(&out, listen->place.commit);
+    hg_put_u16(&out, listen->seconds);
+    hg_put_text(&out, listen->prefix);
+    hg_put_u8(&out, listen->leads ? 0 : LISTEN_STANDBY);
+    if (listen->leads) {
+        hg_put_u64(&out, listen->place.view);
+        hg_put_u64(&out, listen->place.accepted);
+    }
+    end(frame, &out);
+}
+
+void hg_encode_have(hg_frame *frame, uint32_t id, uint64_t after) {
+    hg_output out = begin(frame, HG_TYPE_HAVE);
     hg_put_u32(&out, id);
     hg_put_u64(&out, after);
-    hg_put_u16(&out, seconds);
-    hg_put_text(&out, prefix);
     end(frame, &out);
+}
+
+void hg_pad_frame(hg_frame *frame, size_t least_size) {
+    if (least_size > frame->head_size) {
+        frame->padding = least_size - frame->head_size;
+        hg_set_number(frame->head, least_size - 4, 4);
+    }
 }

@@ -32,32 +32,38 @@ int hg_line_send(hg_client *c, hg_post *post, const hg_frame *frame) {
     return sent;
 }
 
+/* News fits the post's inbox. A command is read into the client's packet, so it is lost unless all of it has
+ * arrived. The edge then follows it with News. */
 void hg_line_receive(hg_client *c, hg_post *post) {
     const hg_platform *platform = c->config.platform;
+    bool in_packet = post->got <= LENGTH; /* all that has been read of the datagram, if it is a long one */
     for (int i = 0; i < READS_IN_A_POLL; i++) {
         if (!post->line_open || !post->line_begun) {
             return;
         }
         size_t whole = LENGTH + (post->got < LENGTH ? 0 : (size_t)hg_number_at(post->inbox, LENGTH));
+        uint8_t *buffer = whole > sizeof post->inbox ? c->packet : post->inbox;
         if (post->got == whole) {
             post->got = 0;
             if (whole == LENGTH) {
                 hg_post_echoed(c, post);
+            } else if (in_packet || buffer == post->inbox) {
+                hg_datagram_take(c, buffer + LENGTH, whole - LENGTH);
             }
-            hg_datagram_take(c, post->inbox + LENGTH, whole - LENGTH);
+            in_packet = true;
             continue;
         }
-        /* Only News is wanted here, and anything longer is a refusal. */
-        int got = whole > sizeof post->inbox ? HG_IO_CLOSED
-                                             : platform->tcp_read(platform->context, number_of(c, post),
-                                                                  post->inbox + post->got, whole - post->got);
+        int got = whole > LENGTH + HG_MAX_DATAGRAM
+                      ? HG_IO_CLOSED
+                      : platform->tcp_read(platform->context, number_of(c, post), buffer + post->got,
+                                           whole - post->got);
         if (got < 0) {
             hg_post_fail(c, post);
         }
         if (got <= 0) {
             return;
         }
-        post->got = (uint8_t)hg_min(post->got + (size_t)got, whole);
+        post->got = (uint16_t)hg_at_most(post->got + (uint32_t)got, (uint32_t)whole);
     }
     hg_wake_at(c, c->now);
 }

@@ -10,8 +10,7 @@ enum {
     HELD_MS = 750,
     LONGEST_BACK_OFF_MS = 4000, /* while the silence is short */
     STREAM_REPEAT_MS = 3000,
-    MISSES_TO_DIAL = 4,
-    PADDED_COLLECT = 400 /* a request of this size pays for the largest reply */
+    MISSES_TO_DIAL = 4
 };
 
 uint32_t hg_date(const hg_client *c) {
@@ -184,9 +183,8 @@ static void send_copy(hg_client *c, unsigned errand) {
     } else if (on_stream) {
         hg_encode_fetch(&frame, hg_reader_next_id(c), c->reader.place, hg_text(c->config.command_prefix));
     } else {
-        size_t padded = PADDED_COLLECT - (size_t)hg_min(hg_datagram_overhead(c), PADDED_COLLECT);
-        hg_encode_collect(&frame, hg_reader_next_id(c), c->reader.place, hg_text(c->config.command_prefix),
-                          padded);
+        hg_encode_collect(&frame, hg_reader_next_id(c), c->reader.place, hg_text(c->config.command_prefix));
+        hg_datagram_pad(c, &frame);
     }
     if (c->stopped) {
         return;

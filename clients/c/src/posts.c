@@ -1,6 +1,9 @@
 /* Keeps the device registered at up to three edges, any of which wakes it when a command comes.
- * So two of them may fail unnoticed. docs/reference/listening.md has the exchange. */
+ * So two of them may fail unnoticed. One of them is the lead, whose wake-up is the command itself.
+ * docs/reference/listening.md has the exchange. */
 #include "client.h"
+
+#include <string.h>
 
 enum {
     CHECK_BY_TCP_S = 1200,
@@ -58,6 +61,18 @@ static void enter(hg_client *c, hg_post *post, hg_post_state state, uint32_t for
     hg_wake_at(c, post->due);
 }
 
+/* Follows any sign that the edge is another than it was, which may be of an older version. */
+static void forget_edge(hg_client *c, hg_post *post) {
+    post->is_short = false;
+    if (c->lead.post == post) {
+        c->lead.post = NULL;
+    }
+}
+
+static bool is_lead_current(const hg_client *c) {
+    return hg_reader_is_caught_up(c) && memcmp(&c->lead.place, &c->reader.place, sizeof(hg_place)) == 0;
+}
+
 void hg_posts_resume(hg_client *c) {
     uint8_t edge = c->link.edge;
     for (unsigned i = 0; i < HG_LINES; i++) {
@@ -72,6 +87,7 @@ void hg_posts_restart(hg_client *c) {
         hg_post *post = &c->posts[i];
         post->sent.live = false;
         post->spread = false;
+        forget_edge(c, post);
         if (post->state != HG_POST_IDLE) {
             enter(c, post, HG_POST_IDLE, 0);
         }
@@ -80,6 +96,7 @@ void hg_posts_restart(hg_client *c) {
 
 void hg_post_fail(hg_client *c, hg_post *post) {
     hg_line_close(c, post);
+    forget_edge(c, post);
     c->datagrams.marks[post->edge] = 0; /* it may restart */
     if (post->failing_since == HG_NEVER) {
         post->failing_since = c->now;
@@ -125,19 +142,42 @@ void hg_post_echoed(hg_client *c, hg_post *post) {
     }
 }
 
-static void send_listen(hg_client *c, hg_post *post) {
+/* Returns what hg_line_send does. */
+static int send_listen(hg_client *c, hg_post *post, unsigned seconds) {
     const hg_platform *platform = c->config.platform;
     hg_frame frame;
-    uint16_t seconds = (uint16_t)(by_tcp(c) ? LIFE_BY_TCP_S : check_seconds(c) + LIFE_MARGIN_S);
-    hg_encode_listen(&frame, (uint32_t)(post - c->posts), c->reader.place.commit, seconds,
-                     hg_text(c->config.command_prefix));
-    int sent = 1;
+    hg_listen listen = {.id = (uint32_t)(post - c->posts),
+                        .place = c->reader.place,
+                        .seconds = (uint16_t)seconds,
+                        .prefix = hg_text(c->config.command_prefix),
+                        .leads = c->lead.post == post};
+    hg_encode_listen(&frame, &listen);
     if (by_tcp(c)) {
-        sent = hg_line_send(c, post, &frame);
-    } else {
-        platform->udp_send(platform->context, post->edge,
-                           hg_datagram_seal(c, &frame, post->edge, &post->sent));
+        return hg_line_send(c, post, &frame);
     }
+    if (listen.leads) {
+        hg_datagram_pad(c, &frame);
+    }
+    platform->udp_send(platform->context, post->edge, hg_datagram_seal(c, &frame, post->edge, &post->sent));
+    return 1;
+}
+
+void hg_posts_close(hg_client *c) {
+    hg_post *lead = c->lead.post;
+    c->lead.post = NULL;
+    if (lead != NULL && !by_tcp(c)) {
+        send_listen(c, lead, 0);
+    }
+    for (size_t i = 0; i < HG_LINES; i++) {
+        hg_line_close(c, &c->posts[i]);
+    }
+}
+
+static void register_post(hg_client *c, hg_post *post) {
+    if (c->lead.post == post) {
+        c->lead.place = c->reader.place;
+    }
+    int sent = send_listen(c, post, by_tcp(c) ? LIFE_BY_TCP_S : check_seconds(c) + LIFE_MARGIN_S);
     if (sent < 0) {
         hg_post_fail(c, post);
     } else if (sent > 0 || post->state != HG_POST_DIALLING) {
@@ -163,6 +203,7 @@ static void time_out(hg_client *c, hg_post *post) {
 
 static void take_news(hg_client *c, hg_post *post, const hg_news *news) {
     post->told_at = c->now;
+    post->is_short = news->is_short;
     post->failing_since = HG_NEVER;
     if (news->newest > c->reader.place.commit) {
         hg_reader_hear(c, news->newest);
@@ -180,8 +221,36 @@ static void take_news(hg_client *c, hg_post *post, const hg_news *news) {
     }
 }
 
+/* The other edges hold their wake-ups back for a moment, so that the device can call them off. */
+static void call_off_standbys(hg_client *c) {
+    for (unsigned i = 0; i < hg_posts_count(c) && !by_tcp(c); i++) {
+        if (c->posts[i].state == HG_POST_REGISTERED && c->posts[i].is_short) {
+            hg_frame frame;
+            hg_encode_have(&frame, i, c->reader.next.commit);
+            hg_datagram_send(c, &frame, c->posts[i].edge, HG_PROBE);
+        }
+    }
+}
+
+static void take_command(hg_client *c, hg_post *post, hg_bytes body) {
+    bool current = post->state != HG_POST_IDLE && is_lead_current(c);
+    c->link.edge = post->edge;
+    post->spread = false;
+    enter(c, post, HG_POST_IDLE,
+          0); /* if the command is not taken, registering again will bring news of it */
+    if (current) {
+        hg_reader_take_brought(c, body, c->now - ((uint32_t)c->now - post->sent.at));
+    }
+    if (current && c->reader.holding != HG_EVENT_NONE) {
+        call_off_standbys(c);
+    }
+}
+
 void hg_post_take_reply(hg_client *c, hg_post *post, const hg_reply *reply) {
     hg_news news;
+    if (reply->kind == HG_REPLY_AGAIN) {
+        forget_edge(c, post);
+    }
     if (reply->kind == HG_REPLY_AGAIN && post->state == HG_POST_ASKING && post->repeats < MOST_REPEATS) {
         post->repeats++;
         enter(c, post, HG_POST_IDLE, 0);
@@ -190,6 +259,8 @@ void hg_post_take_reply(hg_client *c, hg_post *post, const hg_reply *reply) {
     } else if (reply->type == HG_TYPE_NEWS && hg_decode_news(reply->body, &news) &&
                news.result == HG_RESULT_OK) {
         take_news(c, post, &news);
+    } else if (reply->type == HG_TYPE_DELIVERY && c->lead.post == post) {
+        take_command(c, post, reply->body);
     } else {
         hg_post_fail(c, post);
     }
@@ -220,9 +291,15 @@ void hg_posts_tend(hg_client *c) {
         if (post->state != HG_POST_IDLE && hg_is_due(c, post->due)) {
             time_out(c, post);
         }
+        if (post->state == HG_POST_REGISTERED && post->is_short && hg_reader_is_caught_up(c) &&
+            (c->lead.post == NULL || (c->lead.post == post && !is_lead_current(c)))) {
+            c->lead.post = post;
+            post->spread = false;
+            enter(c, post, HG_POST_IDLE, 0);
+        }
         bool wanted = post->state == HG_POST_IDLE && hg_reader_is_caught_up(c) && hg_is_due(c, post->due);
         if ((wanted || post->state == HG_POST_DIALLING) && hg_has_ticket(c)) {
-            send_listen(c, post);
+            register_post(c, post);
         }
     }
     read_unwoken(c);

@@ -173,6 +173,16 @@ bool hg_reader_take(hg_client *c, hg_bytes body, bool cut) {
     return take_records(c, &d, cut, id / IDS_IN_A_MILLISECOND);
 }
 
+void hg_reader_take_brought(hg_client *c, hg_bytes body, uint64_t asked_at) {
+    hg_delivery d;
+    bool cut = false;
+    body = keep(c, body, &cut);
+    if (!hg_decode_delivery(body, cut, &d) || d.result != HG_RESULT_OK ||
+        !take_records(c, &d, cut, asked_at)) {
+        hg_reader_hear(c, HG_NEWEST_UNKNOWN);
+    }
+}
+
 bool hg_command_expired(hg_client *client) {
     hg_reader *r = &client->reader;
     hg_read_timer(client);

@@ -32,8 +32,7 @@ hg_status hg_renewal_note_certificate(hg_client *c) {
         c->store.pass_misplaced = true;
         hg_drop_ticket(c);
     }
-    uint32_t began = (uint32_t)hg_min(own.began_ns / HG_NANOSECONDS_IN_A_SECOND, own.ends);
-    uint32_t life = own.ends - began;
+    uint32_t life = own.ends - hg_at_most(own.began, own.ends);
     c->renewal.life = life;
     c->renewal.due = hg_renewal_date_between(c, own.ends - life / 3, own.ends - life / 6);
     return HG_OK;

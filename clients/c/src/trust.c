@@ -119,7 +119,7 @@ static bool note_rotation(hg_client *c, const hg_certificate *own, const hg_cert
     uint32_t rotate_at = 0;
     if (hg_find_field(edge, "renew", 0, &window.rest)) {
         uint64_t from = hg_take_decimal(&window), by = hg_take_decimal(&window);
-        if (own->began_ns / HG_NANOSECONDS_IN_A_SECOND < from && from <= by && by <= UINT32_MAX) {
+        if (own->began < from && from <= by && by <= UINT32_MAX) {
             rotate_at = hg_renewal_date_between(c, (uint32_t)from, (uint32_t)by);
         }
     } else if (is_in_rotation(own) && !is_in_rotation(edge)) {
@@ -130,11 +130,18 @@ static bool note_rotation(hg_client *c, const hg_certificate *own, const hg_cert
     return changed;
 }
 
+/* The device's idea of the date may be far off after a reboot. It is believed only within its own
+ * certificate's life. */
+static bool has_ended(const hg_client *c, const hg_certificate *own, const hg_certificate *edge) {
+    bool believed = c->pass.end != 0 && hg_date(c) <= own->ends;
+    return edge->ends < hg_at_least(believed ? hg_date(c) : 0, own->began);
+}
+
 bool hg_trust_edge(hg_client *c, hg_bytes der) {
     hg_certificate own, edge;
     if (!hg_own_certificate(c, &own) || !hg_parse_certificate(der, &edge) ||
         !hg_equal(edge.path, hg_text("v1/edge")) || is_replaced(&c->pass, cluster_of(&edge)) ||
-        is_revoked(&c->pass, &own, &edge)) {
+        is_revoked(&c->pass, &own, &edge) || has_ended(c, &own, &edge)) {
         return false;
     }
     bool changed = note_replaced(&c->pass, &edge);

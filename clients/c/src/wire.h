@@ -32,7 +32,9 @@ enum {
     HG_TYPE_LISTEN = 48,
     HG_TYPE_NEWS = 49,
     HG_TYPE_COLLECT = 50,
-    HG_TYPE_TOO_LARGE = 51
+    HG_TYPE_TOO_LARGE = 51,
+    HG_TYPE_AWAIT = 52,
+    HG_TYPE_HAVE = 53
 };
 
 enum {
@@ -93,14 +95,25 @@ typedef struct {
     uint64_t withheld_after, withheld_through;
 } hg_position;
 
+typedef struct {
+    uint32_t id;
+    hg_place place;
+    uint16_t seconds;
+    hg_bytes prefix;
+    bool leads;
+} hg_listen;
+
 void hg_encode_empty(hg_frame *frame, uint8_t type);
 void hg_encode_ping(hg_frame *frame, uint64_t token);
 void hg_encode_registration(hg_frame *frame, const hg_registration *registration);
 void hg_encode_position(hg_frame *frame, const hg_position *position);
-/* Both ask for one record, and do not wait. A Collect is padded to least_size. */
+/* Both ask for one record, and do not wait.  */
 void hg_encode_fetch(hg_frame *frame, uint64_t id, hg_place place, hg_bytes prefix);
-void hg_encode_collect(hg_frame *frame, uint64_t id, hg_place place, hg_bytes prefix, size_t least_size);
-void hg_encode_listen(hg_frame *frame, uint32_t id, uint64_t after, uint16_t seconds, hg_bytes prefix);
+void hg_encode_collect(hg_frame *frame, uint64_t id, hg_place place, hg_bytes prefix);
+/* A standby's Listen, or a lead's Await. */
+void hg_encode_listen(hg_frame *frame, const hg_listen *listen);
+void hg_encode_have(hg_frame *frame, uint32_t id, uint64_t after);
+void hg_pad_frame(hg_frame *frame, size_t least_size);
 
 typedef struct {
     uint8_t cluster[HG_ID_SIZE];
@@ -152,7 +165,7 @@ typedef struct {
 
 typedef struct {
     uint8_t result;
-    bool registered;
+    bool registered, is_short; /* the edge takes Await and Have */
     uint64_t newest;
 } hg_news;
 

@@ -95,6 +95,46 @@ static void two_dead_edges_do_not_delay_a_command(void) {
     }
 }
 
+static void a_lead_brings_a_command_in_half_a_round_trip(void) {
+    for (hg_wake wake = HG_WAKE_BY_UDP; wake <= HG_WAKE_BY_TCP; wake++) {
+        begin(__func__, wake, true, true);
+        w.faults.down[0] = true; /* the older edge */
+        device_run_for(3 * HG_HOUR + HG_MINUTE);
+        for (unsigned i = 0; i < 3; i++) {
+            unsigned before = w.requests;
+            cluster_add_command(8, 10000);
+            device_run_for(41);
+            CHECK(w.commands[i].run);
+            device_run_for(10 * HG_SECOND);
+            CHECK(w.position >= w.commands[i].commit);
+            CHECK(w.requests - before == (wake == HG_WAKE_BY_UDP ? 4 : 1)); /* two Have, Await and Position */
+        }
+    }
+}
+
+static void an_edge_s_certificate_is_judged_by_a_date_that_can_be_believed(void) {
+    uint8_t der[512];
+    const char *uri = "harrowgate://c1/v1/edge?issued=5";
+    begin(__func__, HG_WAKE_BY_WRITES, false, true);
+    write_reading(HG_STORED);
+    credential.certificates[0] =
+        make_certificate((uint8_t *)credential.certificates[0].data, "meter",
+                         "harrowgate://c1/v1/gateway?issued=1800000000000000000", 12);
+    hg_bytes edge = make_certificate(der, "edge-1", uri, 0);
+    const struct {
+        uint32_t day;
+        bool trusted;
+    } dates[] = {{59, true}, {61, false}, {5000, true}};
+    for (size_t i = 0; i < sizeof dates / sizeof dates[0]; i++) {
+        hg_set_date(&d.client, FIRST_DATE + dates[i].day * 86400);
+        CHECK(hg_trust_edge(&d.client, edge) == dates[i].trusted);
+    }
+    credential.certificates[0] =
+        make_certificate((uint8_t *)credential.certificates[0].data, "meter",
+                         "harrowgate://c1/v1/gateway?issued=1810000000000000000", 12);
+    CHECK(!hg_trust_edge(&d.client, edge)); /* it ended before the device's own began */
+}
+
 static void a_listener_without_udp_still_reads_now_and_then(void) {
     begin(__func__, HG_WAKE_BY_UDP, true, true);
     w.faults.udp_blocked = true;
@@ -114,6 +154,35 @@ static void a_day_without_edges_costs_under_a_megabyte_and_a_half(void) {
     memset(w.faults.down, false, sizeof w.faults.down);
     device_run_for(70 * HG_SECOND);
     CHECK(d.outcomes[d.taken] == HG_STORED);
+}
+
+static void an_old_failure_does_not_slow_a_dial(void) {
+    begin(__func__, HG_WAKE_BY_WRITES, false, true);
+    device_publish(LARGEST_WRITE);
+    device_run_for(HG_SECOND);
+    edge_restart(d.client.connection.edge); /* while the connection is idle */
+    device_run_for(HG_HOUR);
+    w.faults.broken_stream = 1000;
+    device_publish(LARGEST_WRITE);
+    device_run_for(1);
+    w.faults.broken_stream = 0;
+    device_run_for(2 * HG_SECOND);
+    CHECK(d.outcomes[d.taken] == HG_STORED);
+}
+
+static void a_hint_after_a_long_outage_is_followed_at_once(void) {
+    begin(__func__, HG_WAKE_BY_WRITES, false, true);
+    write_reading(HG_STORED);
+    memset(w.faults.down, true, sizeof w.faults.down);
+    device_publish(190);
+    device_run_for(5 * HG_HOUR);
+    while (d.client.connection.dial_at < w.now + 5 * HG_MINUTE) {
+        device_run_for(HG_SECOND);
+    }
+    cluster_go_back(true);
+    memset(w.faults.down, false, sizeof w.faults.down);
+    device_run_for(70 * HG_SECOND);
+    CHECK(!device_is_pending());
 }
 
 static void a_certificate_is_renewed_in_the_fifth_sixth_of_its_life(void) {
@@ -242,8 +311,12 @@ int main(void) {
     a_write_that_was_never_sent_is_not_unknown();
     a_write_after_a_salvage_is_stored_unless_it_was_repeated_in_a_silence();
     two_dead_edges_do_not_delay_a_command();
+    a_lead_brings_a_command_in_half_a_round_trip();
+    an_edge_s_certificate_is_judged_by_a_date_that_can_be_believed();
     a_listener_without_udp_still_reads_now_and_then();
     a_day_without_edges_costs_under_a_megabyte_and_a_half();
+    an_old_failure_does_not_slow_a_dial();
+    a_hint_after_a_long_outage_is_followed_at_once();
     a_certificate_is_renewed_in_the_fifth_sixth_of_its_life();
     a_renewal_may_change_nothing_but_its_dates();
     a_certificate_s_end_is_read_in_any_month();

@@ -169,11 +169,10 @@ void cluster_add_command(size_t size, uint64_t life_ms) {
     if (w.command_count < COMMANDS) {
         w.commands[w.command_count++] = (command){
             .commit = ++cluster.commit, .size = size, .expires = life_ms != 0 ? w.now + life_ms : HG_NEVER};
-        edge_wake_listeners();
     }
 }
 
-static void put_record(hg_output *out, command *c) {
+static void put_record(hg_output *out, command *c, uint64_t waited_ms) {
     bool expired = w.now >= c->expires, judged = c->expires != HG_NEVER;
     c->notice_sent = c->notice_sent || expired;
     for (int field = 0; field < 6; field++) {
@@ -183,7 +182,7 @@ static void put_record(hg_output *out, command *c) {
     hg_put(out, hg_bytes_of("\6\0\1\0k\1\0v", 8));
     if (judged) {
         hg_put_number(out, 0, 8);
-        hg_put_number(out, expired ? 0 : c->expires - w.now, 8);
+        hg_put_number(out, expired ? 0 : c->expires - w.now + waited_ms, 8);
         hg_put_number(out, expired ? 3 : 2, 1);
     }
     hg_put_text(out, hg_text("commands/meter/valve"));
@@ -194,7 +193,7 @@ static void put_record(hg_output *out, command *c) {
 }
 
 /* Every command survives a step back in time, but a place from before it is sent back to the oldest. */
-void cluster_fetch(hg_input request, hg_output *answer) {
+void cluster_fetch(hg_input request, hg_output *answer, uint64_t waited_ms) {
     hg_put_number(answer, hg_take_u64(&request), 8);
     uint64_t after = hg_take_u64(&request);
     hg_take(&request, 42);
@@ -211,7 +210,7 @@ void cluster_fetch(hg_input request, hg_output *answer) {
     hg_put_number(answer, cluster.commit, 8);
     hg_put_number(answer, next < end, 4);
     if (next < end) {
-        put_record(answer, next);
+        put_record(answer, next, waited_ms);
     }
     hg_put_number(answer, table.view, 8);
     hg_put_number(answer, 0, 8);

@@ -102,7 +102,7 @@ static void check_command(hg_event_type type, const hg_command *heard) {
     CHECK(index >= d.last_run && w.now < c->expires && heard->payload.size == c->size);
     CHECK(heard->payload.data[c->size - 1] == (uint8_t)(c->commit + c->size - 1));
     d.last_run = index + 1;
-    w.now += draw(2) * draw(3000); /* a slow device */
+    w.now += chance(w.faults.slow_command) ? draw(3000) : 0;
     c->run = !hg_command_expired(&d.client);
     CHECK(!c->run || w.now < c->expires);
 }

@@ -17,7 +17,8 @@ typedef struct {
 
 typedef struct {
     request request;
-    uint64_t after, until;
+    uint64_t after, view, until, since, wake_at;
+    bool leads;
 } listener;
 
 typedef struct {
@@ -78,7 +79,7 @@ static size_t spoil(uint8_t *bytes, size_t size, size_t capacity) {
 hg_bytes edge_certificate(void) {
     static uint8_t der[512];
     const char *uri = "harrowgate://c1/v1/edge?issued=5&replaces=c0#revoked=7-9";
-    return hg_bytes_of(der, spoil(der, make_certificate(der, "edge-1", uri, 0).size, sizeof der));
+    return hg_bytes_of(der, spoil(der, make_certificate(der, "edge-1", uri, 120).size, sizeof der));
 }
 
 static void send_datagram(route to, uint8_t *datagram, size_t size) {
@@ -126,26 +127,63 @@ static void reply(request *r, uint8_t type, hg_bytes body) {
     }
 }
 
+/* One edge is of an older version. */
+static bool is_short(unsigned edge) {
+    return edge != 0;
+}
+
 static void tell_news(request *r, bool registered) {
-    uint8_t news[10] = {HG_RESULT_OK, registered};
+    uint8_t news[10] = {HG_RESULT_OK, (uint8_t)(registered | is_short(r->from.edge) << 3)};
     hg_set_number(news + 2, cluster_newest_command(), 8);
     reply(r, HG_TYPE_NEWS, hg_bytes_of(news, sizeof news));
 }
 
-void edge_wake_listeners(void) {
-    for (unsigned i = 0; i < EDGES * HG_LINES; i++) {
-        listener *l = &listeners[i / HG_LINES][i % HG_LINES];
-        if (w.now < l->until && cluster_newest_command() > l->after && !w.faults.down[i / HG_LINES]) {
-            l->until = 0;
-            tell_news(&l->request, false);
-        }
+static bool bring_command(listener *l) {
+    static uint8_t body[LARGEST_FRAME];
+    hg_output out = hg_output_to(body, sizeof body);
+    hg_frame fetch;
+    hg_encode_fetch(&fetch, 0, (hg_place){l->after, l->view, 0}, hg_text(""));
+    cluster_fetch(hg_input_of(hg_bytes_of(fetch.head + HG_FRAME_HEADER, fetch.head_size - HG_FRAME_HEADER)),
+                  &out, w.now - l->since);
+    bool brought = body[8] == HG_RESULT_OK && out.size < 600;
+    if (brought) {
+        reply(&l->request, HG_TYPE_DELIVERY, hg_written(&out));
     }
+    return brought;
 }
 
-static void take_listen(request *r, hg_input in) {
+uint64_t edge_wake_listeners(void) {
+    uint64_t next = HG_NEVER;
+    for (unsigned i = 0; i < EDGES * HG_LINES; i++) {
+        listener *l = &listeners[i / HG_LINES][i % HG_LINES];
+        if (w.now >= l->until || cluster_newest_command() <= l->after || w.faults.down[i / HG_LINES]) {
+            l->wake_at = 0;
+        } else if (l->wake_at == 0 && l->leads) {
+            l->wake_at = w.now + (bring_command(l) ? HG_SECOND : 1);
+        } else if (l->wake_at == 0) {
+            l->wake_at = w.now + (is_short(i / HG_LINES) ? 150 : 1);
+        } else if (w.now >= l->wake_at) {
+            l->until = l->wake_at = 0;
+            tell_news(&l->request, false);
+        }
+        next = l->wake_at != 0 ? hg_min(next, l->wake_at) : next;
+    }
+    return next;
+}
+
+static void take_listen(request *r, uint8_t type, hg_input in) {
     listener *l = &listeners[r->from.edge][hg_take_u32(&in) % HG_LINES];
-    l->after = hg_take_u64(&in);
-    l->until = cluster_newest_command() <= l->after ? w.now + hg_take_u16(&in) * HG_SECOND : 0;
+    CHECK(type == HG_TYPE_LISTEN || is_short(r->from.edge) || w.faults.hostile > 0);
+    if (type == HG_TYPE_HAVE) {
+        uint64_t after = hg_take_u64(&in);
+        l->after = l->leads ? l->after : hg_max(l->after, after);
+        return;
+    }
+    *l = (listener){.after = hg_take_u64(&in), .since = w.now, .leads = type == HG_TYPE_AWAIT};
+    l->until = w.now + hg_take_u16(&in) * (uint64_t)HG_SECOND;
+    l->until = cluster_newest_command() <= l->after ? l->until : 0;
+    hg_take(&in, hg_take_u8(&in) + 1U);
+    l->view = hg_take_u64(&in);
     tell_news(r, l->until != 0);
     l->request = *r;
 }
@@ -187,7 +225,8 @@ static void serve(request *r, hg_bytes frame) {
         }
         CHECK(hg_decode_frame(frame, &type, &in.rest));
     }
-    if (sealed && type != HG_TYPE_LISTEN && chance(w.faults.refusal)) {
+    bool listens = type == HG_TYPE_LISTEN || type == HG_TYPE_AWAIT || type == HG_TYPE_HAVE;
+    if (sealed && !listens && chance(w.faults.refusal)) {
         type = draw(2) ? HG_TYPE_CUT_OFF : type;
         reply(r, type == HG_TYPE_CUT_OFF ? type : HG_TYPE_HELD, hg_written(&out));
     }
@@ -198,11 +237,11 @@ static void serve(request *r, hg_bytes frame) {
         cluster_position(in, &out);
         reply(r, HG_TYPE_POSITIONED, hg_written(&out));
     } else if (type == (sealed ? HG_TYPE_COLLECT : HG_TYPE_FETCH)) {
-        cluster_fetch(sealed ? hg_input_of(hg_take(&in, hg_take_u16(&in))) : in, &out);
+        cluster_fetch(sealed ? hg_input_of(hg_take(&in, hg_take_u16(&in))) : in, &out, 0);
         out.size = sealed && out.size > 1100 ? 0 : out.size;
         reply(r, out.size > 0 ? HG_TYPE_DELIVERY : HG_TYPE_TOO_LARGE, hg_written(&out));
-    } else if (type == HG_TYPE_LISTEN && sealed) {
-        take_listen(r, in);
+    } else if (listens && sealed) {
+        take_listen(r, type, in);
     } else if (type == HG_TYPE_ASK_TICKET && !sealed) {
         give_ticket(r, &out);
         reply(r, HG_TYPE_TICKET, hg_written(&out));

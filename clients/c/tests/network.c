@@ -85,13 +85,17 @@ static bool is_for_device(const packet *p) {
 
 void wait_until(uint64_t time) {
     for (;;) {
+        uint64_t until = hg_min(time, edge_wake_listeners());
         packet *next = NULL;
         for (packet *p = packets; p < packets + packet_count; p++) {
-            next = !p->arrived && p->at <= time && (next == NULL || p->at < next->at) ? p : next;
+            next = !p->arrived && p->at <= until && (next == NULL || p->at < next->at) ? p : next;
         }
-        w.now = hg_max(w.now, next != NULL ? next->at : time);
-        if (next == NULL) {
+        w.now = hg_max(w.now, next != NULL ? next->at : until);
+        if (next == NULL && until == time) {
             return;
+        }
+        if (next == NULL) {
+            continue;
         }
         if (next->to_device && is_for_device(next)) {
             next->arrived = true;

@@ -170,6 +170,7 @@ hg_platform boot_platform(bool clock_kept) {
 void reset_world(uint64_t seed) {
     memset(&w, 0, sizeof w);
     w.seed = seed;
+
     credential = (hg_chain){{own_certificate(own, 0), hg_text("authority")}, 2};
     reset_flash();
     reset_network();

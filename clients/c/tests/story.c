@@ -95,6 +95,7 @@ void play_story(uint64_t seed, hg_bytes script, unsigned hostile) {
     w.faults.refusal = sometimes(300);
     w.faults.power_cut = sometimes(10);
     w.faults.bad_flash = sometimes(2);
+    w.faults.slow_command = sometimes(1000);
     w.faults.hostile = hostile;
     steps = 0;
     if (setjmp(w.power_cut) != 0) {

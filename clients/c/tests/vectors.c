@@ -1,4 +1,4 @@
-/* Checks the library against docs/reference/protocol-vectors.json and datagram-vectors.json, as far as it
+/* Checks the library against the vectors in docs/reference, as far as it
  * uses those frames. With WITH_PORT it has the port's cryptography. Without, it leaves out the vectors that
  * need any. */
 #include "../src/client.h"
@@ -135,6 +135,26 @@ static void delivery(hg_bytes whole, uint64_t id, uint64_t result, uint64_t floo
           d.result == result);
     CHECK(d.floor == floor && d.place.commit == through && d.place.view == view &&
           d.place.accepted == accepted);
+}
+
+static void await(hg_bytes whole, uint64_t id, uint64_t after, uint64_t view, uint64_t accepted,
+                  uint64_t seconds, hg_bytes prefix) {
+    hg_frame frame;
+    hg_encode_listen(&frame,
+                     &(hg_listen){(uint32_t)id, {after, view, accepted}, (uint16_t)seconds, prefix, true});
+    expect_frame(&frame, whole);
+}
+
+static void have(hg_bytes whole, uint64_t id, uint64_t after) {
+    hg_frame frame;
+    hg_encode_have(&frame, (uint32_t)id, after);
+    expect_frame(&frame, whole);
+}
+
+static void news(hg_bytes whole, uint64_t result, uint64_t registered, uint64_t is_short, uint64_t newest) {
+    hg_news n;
+    CHECK(hg_decode_news(body_of(whole, HG_TYPE_NEWS), &n));
+    CHECK(n.result == result && n.registered == registered && n.is_short == is_short && n.newest == newest);
 }
 
 static void fixed_random(void *context, uint8_t *out, size_t size) {

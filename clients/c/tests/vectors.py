@@ -32,6 +32,13 @@ def frame(name, kind, whole, f):
         call(name, "reply", whole, reply["result"], reply["commit"], reply["offset"])
     elif kind == "greeting":
         call(name, "greeting", whole, f["cluster"], f["commit"])
+    elif kind == "await" and not f["listen"]["quiet"]:
+        f = f | f["listen"]
+        call(name, "await", whole, f["id"], *place(f, "after"), f["seconds"], f["prefix"])
+    elif kind == "have":
+        call(name, "have", whole, f["id"], f["after"])
+    elif kind == "news":
+        call(name, "news", whole, f["result"], f.get("registered", False), f.get("short", False), f["newest"])
     elif kind == "ping":
         call(name, "ping", whole, f["token"])
     elif kind == "position":
@@ -51,7 +58,7 @@ for v in protocol["checksums"]:
     call("a checksum", "checksum", v["topic"], v["payload"], int(v["checksum"], 16))
 for v in protocol["digests"]:
     call("a digest", "digest", "".join(bytes.fromhex(c)[::-1].hex() for c in v["checksums"]), int(v["digest"], 16))
-for v in protocol["frames"]:
+for v in protocol["frames"] + json.loads((folder / "listening-vectors.json").read_text())["frames"]:
     frame(v["name"], v["type"], v["bytes"], v["fields"])
 
 sealed = json.loads((folder / "datagram-vectors.json").read_text())

@@ -23,7 +23,7 @@ enum {
 
 /* Chances are in thousandths. */
 typedef struct {
-    unsigned loss, duplicate, late, broken_stream, refusal, power_cut, bad_flash, hostile;
+    unsigned loss, duplicate, late, broken_stream, refusal, power_cut, bad_flash, slow_command, hostile;
     bool udp_blocked, down[EDGES];
 } faults;
 
@@ -40,6 +40,7 @@ typedef struct {
     faults faults;
     jmp_buf power_cut;
     uint64_t trace; /* a hash of all that the device has sent and saved */
+
     unsigned requests, dials, erases, saves, renewals;
 
     /* What the cluster knows, and the device must not contradict. */
@@ -99,7 +100,8 @@ void reset_edges(void);
 void edge_accept(route from, bool for_renewal);
 void edge_receive(route from, hg_bytes bytes);
 void edge_restart(unsigned edge);
-void edge_wake_listeners(void);
+/* Returns when it is next due. */
+uint64_t edge_wake_listeners(void);
 hg_bytes edge_certificate(void);
 void edge_export(unsigned connection, uint8_t *out, size_t size);
 
@@ -112,7 +114,7 @@ typedef struct {
 extern cluster_facts cluster;
 void reset_cluster(void);
 void cluster_submit(hg_input request, hg_output *answer, bool by_datagram);
-void cluster_fetch(hg_input request, hg_output *answer);
+void cluster_fetch(hg_input request, hg_output *answer, uint64_t waited_ms);
 void cluster_position(hg_input request, hg_output *answer);
 uint64_t cluster_newest_command(void);
 void cluster_add_command(size_t size, uint64_t life_ms);

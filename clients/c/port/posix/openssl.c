@@ -67,15 +67,6 @@ size_t hg_posix_from_base64(const char *text, uint8_t *out, size_t capacity) {
     return size > 0 && padding <= 2 ? (size_t)size - padding : 0;
 }
 
-/* A device whose clock has started again from 1970 must still connect. */
-static int verify(int verified, X509_STORE_CTX *store) {
-    if (!verified && X509_STORE_CTX_get_error(store) == X509_V_ERR_CERT_NOT_YET_VALID) {
-        X509_STORE_CTX_set_error(store, X509_V_OK);
-        return 1;
-    }
-    return verified;
-}
-
 static X509 *parse(hg_bytes der) {
     return d2i_X509(NULL, &der.data, (long)der.size);
 }
@@ -108,8 +99,9 @@ bool hg_posix_use_chain(hg_posix *p, const hg_chain *chain) {
     }
     SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
     SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN); /* the edge has the authority's certificate */
-    SSL_CTX_set_verify(context, SSL_VERIFY_PEER, verify);
-    X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context), X509_V_FLAG_PARTIAL_CHAIN);
+    SSL_CTX_set_verify(context, SSL_VERIFY_PEER, NULL);
+    X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context),
+                                X509_V_FLAG_PARTIAL_CHAIN | X509_V_FLAG_NO_CHECK_TIME);
     SSL_CTX_free(tls->context);
     tls->context = context;
     return true;
