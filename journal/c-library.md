@@ -33,6 +33,9 @@ A write is saved *unbound* unless it can be sent at once. Binding it in `hg_publ
 Saving after the device has acted runs a command twice at a power cut, and saving before loses it in silence. So the number is saved before, the place after, and a record between the two is reported as doubtful.
 The same comparison covers a cluster that has gone back in time, with no list of identities. Its price: a new command whose number is not above the last one run is only doubtful.
 
+The short exchange is used without *quiet* registrations, which would need a second standing request for each edge. A command then takes 7 datagrams by UDP, against 11 before and the Go client's 6, and arrives a round trip sooner.
+The lead's padding raised the month by UDP from 3.8 to 4.0 MB; by TCP it stayed at 3.4. There is no room for a 1,200-byte buffer for each TCP connection, so a brought command is taken only if all of it has arrived. Otherwise the edge's plain wake-up follows in a second.
+
 ## Size
 
 | step | code, bytes | state |
@@ -41,12 +44,17 @@ The same comparison covers a cluster that has gone back in time, with no list of
 | Calls for each width of number, in place of one with a 64-bit argument and a size | 25,851 | |
 | Durations in 32 bits, and the busiest fields first in the struct, measured together | 24,459 | 3,992 |
 | The sentences of `hg_describe` counted apart, and dates worked out in 32 bits | 23,410 | |
+| With the short exchange, and the fixes below | 24,462 | 4,000 |
 
-The last row is mostly a change of measure: those sentences take 953 bytes, and a device that logs numbers does not link them.
+The fourth row is mostly a change of measure: those sentences take 953 bytes, and a device that logs numbers does not link them.
 
 ## What the tests found
 
 - **A meter that is off between readings repeated requests at every boot.** What a read or an open had taught it arrived after the write's last save, and was lost. It is now saved once the link is idle. A case that counts datagrams across reboots found that.
+- **A device without a ticket never renewed,** since the library took a ticket as the sign that it knew the date. It now asks whether the date has been set.
+- **An idle connection that an edge had closed made a later failure wait up to 15 minutes,** as if the outage had lasted all that time. So did a hint at the end of a long outage. Failures are now forgotten when no dial has followed them.
+- **A ticket that was too small for the prefixes was dropped at each read,** and a device without the right to read lost the connections that its writes needed. An `Error` 4 now stops only the reading.
+- The ports checked an edge's expiry by the system's clock, so a clock that was years ahead locked the device out. The core now does that, by a date that lies within its own certificate's life.
 - The first fuzzer played 150 steps for an input, and 20,000 inputs took nine minutes. It now plays 12.
 - The first run of 1,000 meters used up the test's file descriptors, since its relay remembered each boot's port for a minute. It now forgets after 12 s, as a hasty NAT would, and the meters check every 10 s.
 
@@ -54,5 +62,5 @@ Seventeen bugs were planted, one at a time, in the writer, the reader, the store
 
 ## The fleet
 
-1,000 copies of `meter` on Mbed TLS went through the 15 faults that `every-fault` deals the cluster, on 250 slots, over links that lose, double and delay datagrams.
-They stored 41,859 records, and the audit found nothing. They were killed 4,442 times at random and 5,792 times in the middle of a write to their state files. Of 4,000 commands they ran 3,992 once, and reported 8 as doubtful.
+1,000 copies of `meter` on Mbed TLS went through the 15 faults that `every-fault` deals the cluster, on 250 slots, over links that lose, double and delay datagrams. A quarter had outages, and rivals tried a fifth of the credentials.
+Its actions `clone`, `reset`, `vanish` and `surge` are not played. FLEET

@@ -157,8 +157,12 @@ func (d *cDevice) expectStored(payloads ...string) {
 }
 
 func (d *cDevice) awaitPosition(commit uint64) {
+	type position struct {
+		Owner    string
+		Position uint64
+	}
 	d.eventually("the command is confirmed", func() error {
-		if got := commandJSON[struct{ Consumers []struct{ Position uint64 } }](d.cluster, "consumers").Consumers; len(got) != 1 || got[0].Position < commit {
+		if got := commandJSON[struct{ Consumers []position }](d.cluster, "consumers").Consumers; !slices.ContainsFunc(got, func(p position) bool { return p.Owner == d.name && p.Position >= commit }) {
 			return fmt.Errorf("the positions are %+v", got)
 		}
 		return nil
@@ -344,7 +348,7 @@ func TestTheCMeterGoesOnWhenItsCommandsAreDiscardedOrItsPositionDeleted(t *testi
 		sent := c.publish(control, "commands/m/valve", payload)
 		p := d.listen("tcp")
 		d.hear(p, "command", payload)
-		d.awaitPosition(uint64(sent.Commit))
+		d.awaitPosition(sent.Commit)
 		d.cutPower(p)
 		return p.Log()
 	}
@@ -358,6 +362,21 @@ func TestTheCMeterGoesOnWhenItsCommandsAreDiscardedOrItsPositionDeleted(t *testi
 	// With new flash it goes on from its position.
 	c.must(os.Remove(d.file("state")))
 	hearAndConfirm("fourth")
+}
+
+func TestTheCMeterDoesWithoutATicketForWhatDoesNotFitOne(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	program, control := cmeter.BuildSanitized(t, cmeter.OpenSSL), c.client("control", 1)
+	for _, rights := range listOf("follow", "topics") {
+		long := "commands/" + strings.Repeat("x", 240)
+		d := c.cDevice(program, rights, "--"+rights, long+"1/", "--"+rights, long+"2/")
+		d.stores("first")
+		c.publish(control, "commands/"+rights+"/valve", "open")
+		p := d.listen("udp")
+		d.awaitPosition(d.hear(p, "command", "open").Commit)
+		d.store(p, "second")
+		d.cutPower(p)
+	}
 }
 
 func TestTheCMeterGoesOnThroughASplit(t *testing.T) {

@@ -90,7 +90,7 @@ typedef struct {
     bool active;
     bool awaited;   /* a copy is on its way, so a timeout is a miss */
     bool on_stream; /* that copy went by TLS */
-    bool too_large; /* for datagrams */
+    bool needs_stream;
     bool corrected; /* it has been sent again for its date or mark since the last timeout */
     uint8_t edge, tries;
     uint8_t serial; /* changes with the request's content */
@@ -107,7 +107,7 @@ enum {
 /* src/link.c */
 typedef struct {
     hg_errand errands[HG_ERRANDS];
-    uint64_t date_offset; /* the cluster's date in milliseconds, less the timer */
+    uint64_t date_offset; /* the cluster's date in milliseconds, less the timer; 0 until it is known */
     uint16_t trip;        /* the mean round trip */
     uint8_t edge;         /* to which errands go */
     uint8_t misses;       /* timeouts of datagrams in a row */

@@ -71,7 +71,7 @@ void hg_position_take(hg_client *c, const hg_positioned *answer);
 /* link.c */
 void hg_link_resume(hg_client *c);
 void hg_link_tend(hg_client *c);
-void hg_errand_start(hg_client *c, unsigned errand, bool too_large);
+void hg_errand_start(hg_client *c, unsigned errand, bool needs_stream);
 void hg_errand_stop(hg_client *c, unsigned errand);
 /* The cluster has answered "not now": repeat after a pause that grows, and lasts at least so long. */
 void hg_errand_retry(hg_client *c, unsigned errand, uint32_t least_ms);

@@ -173,7 +173,11 @@ void hg_datagram_take(hg_client *c, uint8_t *datagram, size_t size) {
     if (!opened) {
         return;
     }
-    if (reply.kind == HG_REPLY_FRAME && reply.type == HG_TYPE_ERROR) {
+    /* A ticket leaves out prefixes that do not fit it. It may then not read, and is still good for writing.
+     */
+    bool reads = post != NULL || sent->errand != HG_ERRAND_WRITE;
+    if (reply.type == HG_TYPE_ERROR &&
+        !(reads && reply.body.size > 0 && reply.body.data[0] == HG_ERROR_ROLE)) {
         hg_drop_ticket(c); /* TLS will show whether the certificate itself is refused */
         return;
     }

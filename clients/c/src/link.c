@@ -18,7 +18,7 @@ uint32_t hg_date(const hg_client *c) {
 }
 
 void hg_set_date(hg_client *c, uint32_t date) {
-    c->link.date_offset = (uint64_t)date * HG_SECOND - c->now;
+    c->link.date_offset = ((uint64_t)date * HG_SECOND - c->now) | 1; /* so it is not 0 */
 }
 
 bool hg_is_date_due(hg_client *c, uint32_t date) {
@@ -70,9 +70,9 @@ static void back_off(hg_client *c, hg_errand *e, uint32_t first, uint32_t least)
     hg_wake_at(c, e->due);
 }
 
-void hg_errand_start(hg_client *c, unsigned errand, bool too_large) {
+void hg_errand_start(hg_client *c, unsigned errand, bool needs_stream) {
     hg_errand *e = &c->link.errands[errand];
-    *e = (hg_errand){.active = true, .too_large = too_large, .serial = (uint8_t)(e->serial + 1)};
+    *e = (hg_errand){.active = true, .needs_stream = needs_stream, .serial = (uint8_t)(e->serial + 1)};
     hg_wake_at(c, c->now);
 }
 
@@ -97,7 +97,7 @@ bool hg_link_is_busy(const hg_client *c) {
 }
 
 static bool can_use_datagrams(const hg_client *c, const hg_errand *e) {
-    return hg_has_ticket(c) && !e->too_large;
+    return hg_has_ticket(c) && !e->needs_stream;
 }
 
 static bool prefers_stream(const hg_client *c, const hg_errand *e) {
@@ -280,8 +280,8 @@ static void take_notice(hg_client *c, hg_errand *e, const hg_reply *reply) {
     } else if (reply->type == HG_TYPE_CUT_OFF) {
         e->awaited = false;
         hg_link_leave_edge(c, e->edge);
-    } else if (reply->type == HG_TYPE_TOO_LARGE) {
-        e->too_large = true;
+    } else if (reply->type == HG_TYPE_TOO_LARGE || reply->type == HG_TYPE_ERROR) {
+        e->needs_stream = true;
         repeat_now(c, e);
     }
 }

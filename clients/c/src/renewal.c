@@ -152,7 +152,7 @@ void hg_renewal_tend(hg_client *c) {
         }
         return;
     }
-    bool knows_date = c->pass.end != 0;
+    bool knows_date = c->link.date_offset != 0;
     if (c->config.renewal_buffer == NULL || !knows_date) {
         return;
     }

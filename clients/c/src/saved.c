@@ -194,7 +194,10 @@ hg_status hg_load(hg_client *c) {
         c->pass.ticket_size = 0;
     }
     if (!c->config.platform->clock_kept || c->now < saved_at) {
-        c->link.date_offset += saved_at - c->now; /* the date is at least that of the save */
+        if (c->link.date_offset != 0) {
+            hg_set_date(
+                c, (uint32_t)((saved_at + c->link.date_offset) / HG_SECOND)); /* it is no earlier than that */
+        }
         c->writer.voucher_until = 0;
     }
     return c->writer.write.outcome == HG_PENDING ? load_write(c, newest[HG_RECORD_STATE]) : HG_OK;

@@ -66,8 +66,12 @@ static void take_error(hg_client *c, hg_bytes body) {
         hg_connection_fail(c, HG_ERR_UNREACHABLE);
     } else if (code == HG_ERROR_REVOKED) {
         hg_connection_fail(c, HG_ERR_REVOKED);
+    } else if (code == HG_ERROR_ROLE) {
+        hg_connection_fail(c, HG_ERR_FORBIDDEN);
+        hg_reader_refused(
+            c, HG_ERR_FORBIDDEN); /* so that reading does not end the connections that writes need */
     } else {
-        hg_connection_fail(c, code == HG_ERROR_ROLE ? HG_ERR_FORBIDDEN : HG_ERR_PROTOCOL);
+        hg_connection_fail(c, HG_ERR_PROTOCOL);
     }
 }
 

@@ -195,6 +195,31 @@ static void a_certificate_is_renewed_in_the_fifth_sixth_of_its_life(void) {
     write_reading(HG_STORED);
 }
 
+static void a_device_without_a_ticket_writes_and_renews(void) {
+    begin(__func__, HG_WAKE_BY_WRITES, true, true);
+    w.faults.no_exporter = true;
+    for (int day = 0; day < CERTIFICATE_DAYS; day += 5) {
+        device_boot();
+        CHECK(write_reading(HG_STORED) == 0);
+        sleep_for(5 * DAY);
+    }
+    CHECK(w.renewals == 1);
+}
+
+static void a_ticket_without_prefixes_still_serves_for_writing(void) {
+    for (int variant = 0; variant < 2; variant++) {
+        begin(__func__, HG_WAKE_BY_UDP, true, true);
+        w.faults.tickets_lack_prefixes = true;
+        w.faults.may_not_read = variant == 1;
+        device_run_for(DAY);
+        uint32_t ticket_end = d.client.pass.end;
+        cluster_add_command(8, 0);
+        CHECK(write_reading(HG_STORED) > 0 && w.commands[0].run == !w.faults.may_not_read);
+        device_run_for(HG_HOUR);
+        CHECK(ticket_end != 0 && d.client.pass.end == ticket_end);
+    }
+}
+
 static void a_renewal_may_change_nothing_but_its_dates(void) {
 #define GRANT "harrowgate://c1/v1/gateway?issued=1800000000000000000"
 #define LATER "&renewed=1800000001000000000"
@@ -318,6 +343,8 @@ int main(void) {
     an_old_failure_does_not_slow_a_dial();
     a_hint_after_a_long_outage_is_followed_at_once();
     a_certificate_is_renewed_in_the_fifth_sixth_of_its_life();
+    a_device_without_a_ticket_writes_and_renews();
+    a_ticket_without_prefixes_still_serves_for_writing();
     a_renewal_may_change_nothing_but_its_dates();
     a_certificate_s_end_is_read_in_any_month();
     a_topic_is_utf8_without_controls();

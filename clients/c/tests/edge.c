@@ -226,6 +226,12 @@ static void serve(request *r, hg_bytes frame) {
         CHECK(hg_decode_frame(frame, &type, &in.rest));
     }
     bool listens = type == HG_TYPE_LISTEN || type == HG_TYPE_AWAIT || type == HG_TYPE_HAVE;
+    bool reads = listens || type == HG_TYPE_POSITION || type == HG_TYPE_COLLECT || type == HG_TYPE_FETCH;
+    if (reads && (w.faults.may_not_read || (sealed && w.faults.tickets_lack_prefixes))) {
+        reply(r, HG_TYPE_ERROR, hg_text("\4"));
+        stream.connection = sealed ? stream.connection : 0;
+        return;
+    }
     if (sealed && !listens && chance(w.faults.refusal)) {
         type = draw(2) ? HG_TYPE_CUT_OFF : type;
         reply(r, type == HG_TYPE_CUT_OFF ? type : HG_TYPE_HELD, hg_written(&out));

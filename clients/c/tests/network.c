@@ -209,7 +209,7 @@ static bool tls_export(void *context, const char *label, uint8_t *out, size_t si
     (void)context;
     (void)label;
     edge_export(connection_of(TLS)->number, out, size);
-    return true;
+    return !w.faults.no_exporter;
 }
 
 static void tls_close(void *context) {

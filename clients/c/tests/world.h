@@ -24,7 +24,7 @@ enum {
 /* Chances are in thousandths. */
 typedef struct {
     unsigned loss, duplicate, late, broken_stream, refusal, power_cut, bad_flash, slow_command, hostile;
-    bool udp_blocked, down[EDGES];
+    bool tickets_lack_prefixes, may_not_read, no_exporter, udp_blocked, down[EDGES];
 } faults;
 
 typedef struct {

@@ -92,13 +92,44 @@ func troubledLink(toEdge bool) (delays []time.Duration) {
 	return delays
 }
 
+func troubledRelays(t *testing.T, cluster *local.Cluster) (relays []*cmeter.Relay, addresses string) {
+	for _, edge := range cluster.Gateways() {
+		relay := cmeter.NewRelay(t, edge, 12*time.Second)
+		relay.SetFate(troubledLink)
+		relays, addresses = append(relays, relay), addresses+","+relay.Address
+	}
+	return relays, addresses[1:]
+}
+
+// cutLinks has the relays drop datagrams for 4 s in each 13, and every other time refuse new connections too.
+func (f *cFleet) cutLinks(ctx context.Context, relays []*cmeter.Relay) error {
+	set := func(fate cmeter.Fate, blockTCP bool) {
+		for _, r := range relays {
+			r.SetFate(fate)
+			r.BlockTCP.Store(blockTCP)
+		}
+	}
+	for n := range int(f.Duration) / 13 {
+		if err := link.Sleep(ctx, 9*time.Second); err != nil {
+			return err
+		}
+		set(cmeter.Lose, n%2 == 1)
+		if err := link.Sleep(ctx, 4*time.Second); err != nil {
+			return err
+		}
+		set(troubledLink, false)
+	}
+	return nil
+}
+
 // A cFleet is processes of clients/c/build/meter, which a shard's record describes.
 type cFleet struct {
 	*Plan
-	programs, dir, edges string
-	start                time.Time
+	programs, dir      string
+	edges, cutOffEdges string // every fourth meter has the second, whose links have outages
+	start              time.Time
 
-	kills, cuts, commands, doubtful atomic.Int64
+	kills, cuts, commands, doubtful, rivals atomic.Int64
 }
 
 // A cMeter is one device, across its boots.
@@ -151,9 +182,13 @@ func (m *cMeter) boot(ctx context.Context) error {
 	if wake == "writes" && len(m.outcomes) == len(m.due) { // it has no write left to be woken by
 		wake = "udp"
 	}
+	edges := m.edges
+	if m.id.Index()%4 == 0 {
+		edges = m.cutOffEdges
+	}
 	ctx, powerOff := context.WithTimeout(ctx, time.Duration(rand.ExpFloat64()*float64(cMeterLife)))
 	defer powerOff()
-	cmd := exec.Command(filepath.Join(m.programs, "meter"), "--credential", m.file(".pem"), "--state", m.file(".state"), "--edges", m.edges,
+	cmd := exec.Command(filepath.Join(m.programs, "meter"), "--credential", m.file(".pem"), "--state", m.file(".state"), "--edges", edges,
 		"--resume", "--hex", "--max-line", "20000", "--follow", m.prefix(), "--wake", wake, "--check", "10", m.topic())
 	cmd.Env = append(os.Environ(), "LD_PRELOAD="+filepath.Join(m.programs, "power_cut.so"), fmt.Sprint("POWER_CUT_ONE_IN=", cMeterCutOneIn))
 	p, err := cmeter.Start(cmd)
@@ -195,6 +230,25 @@ func (m *cMeter) take(r cmeter.Report) error {
 		map[string]*atomic.Int64{"command": &m.commands, "doubtful": &m.doubtful}[r.Event].Add(1)
 	default:
 		return fmt.Errorf("it has reported %+v", r)
+	}
+	return nil
+}
+
+// reregister is the scenarios' action of that name: another client tries once to register with the meter's credential.
+func (m *cMeter) reregister(ctx context.Context, edges []string) error {
+	credential, err := client.LoadCredential(m.file(".pem"))
+	if err = cmp.Or(err, link.Sleep(ctx, rand.N(scenario.Seconds(m.Duration)))); err != nil {
+		return err
+	}
+	rival, err := client.New(client.Config{Edges: edges, Credential: credential})
+	if err != nil {
+		return err
+	}
+	defer rival.Kill()
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	if _, err := rival.Register(ctx); err == nil {
+		m.rivals.Add(1)
 	}
 	return nil
 }
@@ -255,11 +309,9 @@ func TestCMetersThatLosePowerPassTheAuditThroughEveryFault(t *testing.T) {
 	f := &cFleet{programs: cmeter.Build(t, library), Plan: cMetersPlan(t), dir: t.TempDir()}
 	t.Parallel()
 	cluster := localtest.Start(t, local.Options{Sessions: f.TableCap, Faults: true, Seed: f.Seed})
-	for _, edge := range cluster.Gateways() {
-		relay := cmeter.NewRelay(t, edge, 12*time.Second)
-		relay.SetFate(troubledLink)
-		f.edges = strings.TrimPrefix(f.edges+","+relay.Address, ",")
-	}
+	var cutOff []*cmeter.Relay
+	_, f.edges = troubledRelays(t, cluster)
+	cutOff, f.cutOffEdges = troubledRelays(t, cluster)
 	var meters []*cMeter
 	for i := range *cMeterCount {
 		meters = append(meters, f.newMeter(t, cluster, i))
@@ -278,8 +330,12 @@ func TestCMetersThatLosePowerPassTheAuditThroughEveryFault(t *testing.T) {
 	gang := &gang{runner: &runner{Plan: f.Plan, own: cluster}, watching: watching, start: f.start, working: parts}
 	parts.Go(func() error { return gang.run(ctx) })
 	parts.Go(func() error { return f.command(ctx, cluster, meters) })
-	for _, m := range meters {
+	parts.Go(func() error { return f.cutLinks(ctx, cutOff) })
+	for i, m := range meters {
 		parts.Go(func() error { return m.run(ctx) })
+		if i%5 == 0 {
+			parts.Go(func() error { return m.reregister(ctx, cluster.Gateways()) })
+		}
 	}
 	if err := parts.Wait(); err != nil {
 		t.Fatal(errors.Join(err, limited.Err()))
@@ -302,6 +358,6 @@ func TestCMetersThatLosePowerPassTheAuditThroughEveryFault(t *testing.T) {
 	if f.kills.Load() == 0 || f.cuts.Load() == 0 {
 		t.Error("no meter was killed, or none while it was saving")
 	}
-	t.Logf("%d meters on %s stored %d records through %d faults of the cluster, in %.0f s. They were killed %d times at random and %d times while saving. They ran %d commands, and reported %d more as doubtful.",
-		len(meters), library, observed.Observer.Groups[0].Count, len(gang.saboteurs[0].faults), shard.Ended.Seconds(), f.kills.Load(), f.cuts.Load(), f.commands.Load(), f.doubtful.Load())
+	t.Logf("%d meters on %s stored %d records through %d faults of the cluster, in %.0f s. They were killed %d times at random and %d times while saving. They ran %d commands, and reported %d more as doubtful. %d rivals registered with their credentials.",
+		len(meters), library, observed.Observer.Groups[0].Count, len(gang.saboteurs[0].faults), shard.Ended.Seconds(), f.kills.Load(), f.cuts.Load(), f.commands.Load(), f.doubtful.Load(), f.rivals.Load())
 }
