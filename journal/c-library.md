@@ -63,4 +63,5 @@ Seventeen bugs were planted, one at a time, in the writer, the reader, the store
 ## The fleet
 
 1,000 copies of `meter` on Mbed TLS went through the 15 faults that `every-fault` deals the cluster, on 250 slots, over links that lose, double and delay datagrams. A quarter had outages, and rivals tried a fifth of the credentials.
-Its actions `clone`, `reset`, `vanish` and `surge` are not played. FLEET
+Its actions `clone`, `reset`, `vanish` and `surge` are not played.
+They stored 41,859 records, and the audit found nothing. They were killed 4,495 times at random and 5,888 times in the middle of a write to their state files. Of 4,000 commands they ran 3,996 once, and reported 4 as doubtful. 24 rivals got a session.
