@@ -54,7 +54,7 @@ func (c *Core) spanOf(numbers uint64, bytes int) uint64 {
 
 func (c *Core) spreadIfBehind(now time.Duration) {
 	l := c.tracks[0]
-	if c.span == 0 || l.config.StretchBytes == 0 || !l.placed || l.timeouts > 0 || l.at.After+wire.Commit(2*c.span) > c.head {
+	if c.span == 0 || l.config.StretchBytes == 0 || !l.placed || l.at.Skips() || l.timeouts > 0 || l.at.After+wire.Commit(2*c.span) > c.head {
 		return
 	}
 	config := l.config

@@ -31,6 +31,9 @@ func (r *Reader) Take(answer *wire.Delivery) {
 // Skip agrees to go on without the records that are gone. The next answer says wire.Delivery.Released.
 func (r *Reader) Skip() { r.skips = true }
 
+// Skips reports whether no answer has yet put that agreement into its place.
+func (r *Reader) Skips() bool { return r.skips }
+
 // Missed describes a loss to a reader, which is told no more than the cluster knows.
 func Missed(sure bool) string {
 	if sure {
