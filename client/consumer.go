@@ -35,6 +35,7 @@ var (
 	ErrOtherCluster = consumer.ErrOtherCluster
 	ErrFenced       = consumer.ErrFenced
 	ErrGroups       = consumer.ErrGroups
+	ErrDamaged      = consumer.ErrDamaged
 )
 
 // ErrMayHaveMissed is the [ErrTruncated] of a cluster that has dropped records, and no longer knows whether the consumer had read them all.

@@ -45,10 +45,53 @@ The price: a replica's disk and read access to the store open the archive. Older
 
 **A store is remembered under each of its URLs.** A backup process that reached it by another path would otherwise hear of no claim, and delete the archive.
 
+**The primary proves, and a majority vouches.** If every replica read each volume back, the store would be read five times. But a folder that only one machine has would pass a proof by the primary alone. So each replica reads the head, and names it in its beats.
+
+**Keeping comes first.** A few stray records are copied to the log's end, as without an archive, which costs no request. That begins at a third of the budget. Volumes are proved when the keeper is blocked, or at three eighths. A keeper that must read the archive and is blocked waits a minute, and not a second.
+
+**The local floor waits for the sweep of topics.** The ledger then knows each prefix's oldest and newest archived record, so two million idle listeners pass the archive without a request. The sweep's own bound would not do, since `--keep-at-least` holds it back.
+
+**The cache has three shares.** With one list, reading ahead evicted the pages that a parked read had gathered, and it never finished. The simulator found that in eight seeds.
+
+**Damage takes two witnesses, both current.** One replica's word may rest on one bad read, or on a floor that has since risen. A gateway is never told, since it has nobody to tell: it waits.
+
+**A hold is deleted by hand.** The old cluster's backup cannot know whether a successor was a rehearsal, and the successor may have no right to write there.
+
+**A salvage across a hole is refused while the archive has records.** It gets past a hole by copying all unread records below it into the log, and those may be terabytes.
+
+## What the tests found
+
+| where | what |
+|---|---|
+| Simulator | The cache's livelock. A reader of recent time asked the store, to learn whether any record had no time. |
+| Simulator and processes | The last volume has a few entries above the local floor. Reading them from there made idle listeners wait for a store that hung. |
+| Simulator | A Go consumer that had agreed to skip could spread over several connections before the answer, forget that, and be told of the loss again. That needs no archive. |
+
+The simulator's disks have at least 96 KiB in this theme. On 48 KiB, three checkpoints with seventy volumes of 1,000 bytes filled the disk. A real volume is a sixteenth of the budget, so only a budget under 32 MiB could meet that, with tens of gigabytes archived.
+Its cache grows with the pipeline, since a read needs all the log between an entry and its verdicts at once. A real replica has at least 85 MiB for that.
+
+## Measurements
+
+`bench/swarm -archive URL -disk-budget SIZE` writes with no reader, and then audits every record through the archive.
+
+| what | result |
+|---|---|
+| Three replicas of 96 MiB, 15,000 writes/s for 33 s, SeaweedFS with 30 ms added, on a machine with a load of 190 | The audit of 494,998 writes was exact. Replicas fetched 189 MiB for 134 MiB of archived log, in 282 requests. Its times mean nothing. |
+| Thirty days at 200,000 writes/s, as a made-up list | 7,543 volumes take 1.24 MB of state. |
+
 ## What remains
 
-1. The replicated list, its commands and the proof.
-2. Reading volumes in the replicas.
-3. The simulator's store.
-4. Holds for restores, salvages and standbys; then trimming.
-5. The command, status, alerts and manual.
+In order. Nothing here is begun.
+
+1. **An independent check.** Nobody but the author has tested this. One process test takes every kind of reader through the archive, but only `consume` also through a split and a restore.
+2. **A drill** with an absent consumer, a failing store and killed nodes. Scenarios have no key for an archive.
+3. **The targets that are not measured above:** other ways out at 60% of their rate; 10,000 returning gateways in 10 s; a store that hangs for 60 s under load; thirty days of volumes.
+4. **Turns in the cache's queue.** Requests go in order of arrival, so a wide reader can delay gateways, and one store that hangs can use all 64 requests.
+5. **Giving a lost volume up.** The keeper cannot read past it, so stray records in it hold the floor until `--max-age` passes them.
+6. **A store that moves.** Each volume has its store's URL, and no command rewrites that.
+7. **Holds** are never narrowed, and no command stores one again after a failure. The hidden `backup hold` does the work.
+8. **Far verdicts.** A row names the entry that carries its verdicts, yet a pass reads all entries up to that one. If those outgrow the cache, the read never ends.
+9. **Discards** are remembered for only the last 1,024, which may be too few for a month of log.
+10. **Kafka** clients wait at damage, and get no error.
+11. **A salvage across a hole,** by keeping the archive and copying only what lies between it and the hole.
+12. **The real backup process in the simulator.** A model plays it, with the product's volumes and rule of pruning. The real one has the seeded tests of `internal/backup`.

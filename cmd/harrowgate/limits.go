@@ -88,9 +88,15 @@ With a limit, older records are dropped even if nobody has read them.
 In a cluster of several groups, the size is that of each.
 
 --keep-at-least keeps records for so long though they have been read. If those fill
-the disk, new writes wait. The two limits count before it.`,
+the disk, new writes wait. The two limits count before it.
+
+With --archive, old records that are unread or kept leave the replicas' disks, and
+readers get them from the store that "backup --follow" fills. It then has their only
+copy. Every replica must be able to read it: by the same path, or with S3 keys in its
+environment. "--archive none" moves no more there.`,
 		Example: `  harrowgate retention --dir grid
   harrowgate retention --dir grid --max-age 7d --max-size 300GiB
+  harrowgate retention --dir grid --archive 's3://backups/grid?endpoint=https://s3.example' --store-survives-a-site
   harrowgate retention --dir grid --max-age 0 --max-size 0    # never drop an unread record`,
 		Args: cobra.NoArgs,
 	}
@@ -99,17 +105,27 @@ the disk, new writes wait. The two limits count before it.`,
 	cmd.Flags().Var(&age, "max-age", "drop records older than this, counting only time that the cluster ran; 0 for no limit")
 	cmd.Flags().Var(&size, "max-size", "drop the oldest records beyond this size, with its unit; 0 for no limit")
 	cmd.Flags().Var(&least, "keep-at-least", "keep records this long even after they have been read; 0 for no such time")
+	archive := cmd.Flags().String("archive", "", "the `URL` of the following backup to which old records may move, or none")
+	survives := cmd.Flags().Bool("store-survives-a-site", false, "with --archive, your word that its store outlives the loss of any one site")
 	cmd.Flags().Lookup("keep-at-least").DefValue = "0"
 	cmd.Flags().Lookup("max-age").DefValue, cmd.Flags().Lookup("max-size").DefValue = "0", "0"
 	return cli.OnCluster(cmd, func(ctx context.Context, op *cli.Operator, _ []string) error {
 		if age.Duration > 0 && age.Duration < time.Millisecond {
 			return fmt.Errorf("--max-age is %v; the least is 1ms, and 0 means no limit", age)
 		}
-		all, err := configure(ctx, op, admin.Configure{
+		change := admin.Configure{
 			MinAgeMS: cli.IfGiven(cmd, "keep-at-least", least.Milliseconds()),
 			MaxAgeMS: cli.IfGiven(cmd, "max-age", age.Milliseconds()),
 			MaxBytes: cli.IfGiven(cmd, "max-size", int64(size.Size)),
-		})
+		}
+		if cmd.Flags().Changed("archive") {
+			if err := archiveChange(ctx, &change, op.Cluster, *archive, *survives); err != nil {
+				return err
+			}
+		} else if *survives {
+			return errors.New("--store-survives-a-site needs --archive")
+		}
+		all, err := configure(ctx, op, change)
 		if err != nil {
 			return err
 		}

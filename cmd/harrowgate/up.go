@@ -42,7 +42,7 @@ type upFlags struct {
 	limits                  config.Limits
 	diskBudget              config.Size
 	edgeNames               []string
-	json                    bool
+	json, archive           bool
 }
 
 func newUpCommand() *cobra.Command {
@@ -68,6 +68,7 @@ reported with the command that restarts it, and is not restarted.`,
 	flags.IntVar(&f.edges, "edges", 2, "edges in a new cluster")
 	flags.Var(&f.diskBudget, "disk-budget", "most that each replica of a new cluster stores")
 	cli.AddEdgeNameFlag(cmd, &f.edgeNames)
+	flags.BoolVar(&f.archive, "archive", false, "run a backup to DIR/archive, and let old unread records move there")
 	flags.BoolVar(&f.json, "json", false, "print one line of JSON when ready")
 	return cmd
 }
@@ -124,6 +125,9 @@ func runUp(cmd *cobra.Command, f upFlags) error {
 	err = awaitLocalCluster(ctx, c, stderr)
 	if err == nil {
 		err = f.applyLimits(ctx, c, cmd.Flags().Changed)
+	}
+	if err == nil {
+		err = archiveLocally(ctx, c, f.archive, stderr)
 	}
 	if err == nil {
 		err = f.announce(cmd.OutOrStdout(), c)

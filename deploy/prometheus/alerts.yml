@@ -143,6 +143,7 @@ groups:
             and on(instance) harrowgate_replica_primary == 1
             and on(instance) predict_linear(harrowgate_log_room_bytes[30m], 12 * 3600) < 0
             unless on(instance, consumer) harrowgate_consumer_lag_seconds{consumer!=""} < 300
+            unless on(instance) harrowgate_archive_on == 1
           )
         for: 5m
         labels: {severity: page}
@@ -201,6 +202,26 @@ groups:
         annotations:
           summary: A backup has stopped, is failing or cannot keep up. harrowgate status says which.
           runbook: Backup or standby behind
+      - alert: HarrowgateArchiveWillFillDisk
+        expr: min by (group) (harrowgate_archive_disk_lasts_seconds and on(instance) harrowgate_archive_waiting_seconds > 600) / 3600
+        labels: {severity: page}
+        annotations:
+          summary: Unread records have ceased to move to the archive, and writes will stop in about {{ $value | printf "%.1f" }} hours. harrowgate status says why.
+          runbook: Archive stalled or damaged
+      - alert: HarrowgateArchiveDamaged
+        expr: max by (group) (harrowgate_archive_damaged) == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: An object with the only copy of unread records is missing or damaged. harrowgate status names it.
+          runbook: Archive stalled or damaged
+      - alert: HarrowgateArchiveUnreadable
+        expr: harrowgate_archive_unreadable == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: A replica cannot read the archive's store, so readers of old records may wait. harrowgate status says why.
+          runbook: Archive stalled or damaged
       - alert: HarrowgateStandbyBehind
         expr: up{job="harrowgate-standby"} == 0 or harrowgate_standby_ready == 0 or harrowgate_standby_behind_seconds > 30
         for: 5m

@@ -153,6 +153,16 @@ tests:
       - expr: *pages
         eval_time: 3m
         exp_samples: [{labels: '{alertname="HarrowgateBackupBehind"}', value: 1}]
+  - name: the archive stalls, and then loses an object
+    interval: 1m
+    input_series:
+      - {series: 'harrowgate_archive_waiting_seconds{instance="r0"}', values: 0+60x30}
+      - {series: 'harrowgate_archive_disk_lasts_seconds{instance="r0"}', values: 7200x30}
+      - {series: 'harrowgate_archive_damaged{instance="r1"}', values: 0x20 1x10}
+    promql_expr_test:
+      - {expr: &archive 'count(ALERTS{alertname=~"HarrowgateArchive.*", alertstate="firing"})', eval_time: 9m, exp_samples: []}
+      - {expr: *archive, eval_time: 12m, exp_samples: [{labels: '{}', value: 1}]}
+      - {expr: *archive, eval_time: 25m, exp_samples: [{labels: '{}', value: 2}]}
   - name: a consumer stops, and another reads a rare record at once
     interval: 1m
     input_series:

@@ -136,6 +136,7 @@ func (c *Copier) Round(ctx context.Context) (caughtUp bool, err error) {
 	if gap := saved.SinceStart().Gap(c.group); !gap.From.IsZero() {
 		c.report.GapFrom, c.report.GapTo = gap.From, cmp.Or(gap.Through, pulse.Date, c.report.GapTo)
 	}
+	c.report.Missing = c.w.missingOf(c.group)
 	if c.report.Trouble = ""; err != nil {
 		c.report.Trouble = err.Error()
 		c.Close() // the replicas may have moved

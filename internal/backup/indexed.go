@@ -1,12 +1,14 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
 	"slices"
 
 	"corvale.example/harrowgate/internal/archive/volume"
+	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -19,6 +21,7 @@ const maxRange = 4 << 20
 type storeSource struct {
 	ctx     context.Context
 	archive *Archive
+	store   bucket.Store // nil for the archive's own
 	page    volume.Part
 	table   []*volume.Content
 }
@@ -29,7 +32,7 @@ func (s *storeSource) Load(parts ...volume.Part) (contents []*volume.Content, _ 
 	}
 	for _, r := range volume.Ranges(parts, maxRange) {
 		name, offset, length := r.Where()
-		stored, failure := s.archive.Store.GetRange(s.ctx, name, offset, length)
+		stored, failure := cmp.Or(s.store, s.archive.Store).GetRange(s.ctx, name, offset, length)
 		for i := range r {
 			c, err := r.Open(i, stored, failure)
 			if err != nil {

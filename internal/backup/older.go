@@ -15,7 +15,7 @@ import (
 )
 
 // A backup can have records that are older than its copy of the log which stored them. They were unread, so
-// the group has kept them in later entries, or a split's child has not deleted its parent's entries.
+// the group has kept them in later entries or in its archive, or a split's child has not deleted its parent's entries.
 
 // beginnings say where each group's part of a whole replay begins.
 type beginnings struct {
@@ -112,7 +112,7 @@ func (a *Archive) replayOlder(ctx context.Context, from *beginnings, writer int,
 	return nil
 }
 
-// replayHeld gives the records that a group had kept through a commit number when its copy began, and then
+// replayHeld gives the records that a group had kept or archived through a commit number when its copy began, and then
 // those that it serves from its parent's entries. It returns how many groups there were then, or 0 before any split.
 func (a *Archive) replayHeld(ctx context.Context, m *wire.Map, s stretch, keptThrough wire.Commit, prefix string, give func(Batch) error) (groups int, _ error) {
 	base := s.chain.Bases[0]
@@ -138,13 +138,20 @@ func (a *Archive) replayHeld(ctx context.Context, m *wire.Map, s stretch, keptTh
 		b.Records = slices.DeleteFunc(b.Records, func(r wire.Record) bool { return !own.Serves(r.Commit, r.Credential, r.Topic) })
 		return give(b)
 	}
-	err = EachKept(state, state.NewReader(chainLog{ctx, a, s.chain}), 0, keptThrough, prefix, giveOwn)
-	if err != nil || keptThrough >= s.inherited {
+	log, floor := archivedLog{chainLog{ctx, a, s.chain}, s.from, state.Archiving().Proved()}, keptThrough
+	if len(log.volumes) > 0 { // the archive has all that lies above the floor
+		floor = min(floor, state.Floor())
+	}
+	err = EachKept(state, state.NewReader(log), 0, floor, prefix, giveOwn)
+	last := max(keptThrough, s.inherited)
+	if err != nil || floor >= last {
 		return groups, err
 	}
-	for batch, err := range Records(state, a.Entries(ctx, s.chain, s.from), prefix) {
-		if err != nil || batch.Entry.Last > s.inherited {
+	for batch, err := range Records(state, log.entriesAfter(floor), prefix) {
+		if err != nil || batch.Entry.Last > last {
 			return groups, err
+		} else if batch.Entry.Last <= floor {
+			continue
 		}
 		if err := giveOwn(batch); err != nil {
 			return groups, err

@@ -25,6 +25,8 @@ const (
 	tidyPeriod  = time.Minute
 	// listPeriod is how often a following backup looks for missing objects.
 	listPeriod = time.Hour
+	// archiveListPeriod is the same for the archive, which may have millions.
+	archiveListPeriod = 24 * time.Hour
 	// scrubPeriod is how often it reads some, to find changed bytes.
 	scrubPeriod = 5 * time.Minute
 	// troublePeriod is how often a lasting failure is reported.
@@ -107,6 +109,7 @@ func (j Job) Run(ctx context.Context) (*Writer, error) {
 		})
 		tasks.Go(func() error { return j.repeat(running, "reading what verify has found", 2*roundPeriod, w.ReadReport) })
 		tasks.Go(func() error { return j.repeat(running, "checking the store", scrubPeriod, checkerOf(w)) })
+		tasks.Go(func() error { return j.repeat(running, "listing the archive", roundPeriod, archiveListerOf(w)) })
 	}
 	if err := tasks.Wait(); err != nil {
 		return w, err
@@ -126,6 +129,24 @@ func checkerOf(w *Writer) func(context.Context) error {
 		}
 		if err = w.FindMissing(ctx); err == nil {
 			listed, known = time.Now(), unsound
+		}
+		return err
+	}
+}
+
+// archiveListerOf returns a task that lists the archive once it has a volume, and then daily. While objects are missing it does so as often as it can afford.
+func archiveListerOf(w *Writer) func(context.Context) error {
+	var due time.Time
+	return func(ctx context.Context) error {
+		began := time.Now()
+		if began.Before(due) {
+			return nil
+		}
+		listed, whole, err := w.ListArchive(ctx)
+		if err == nil && listed && whole {
+			due = began.Add(archiveListPeriod)
+		} else if listed {
+			due = time.Now().Add(10 * time.Since(began))
 		}
 		return err
 	}

@@ -1,8 +1,10 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -21,6 +23,8 @@ type Verdict struct {
 	// Times are those that the whole cluster can be restored to, and Groups those of each group.
 	Times  catalog.Spans   `json:"times"`
 	Groups []catalog.Spans `json:"groups"`
+	// Holds names the objects by which other clusters keep a part of the archive.
+	Holds []string `json:"holds,omitempty"`
 
 	found findings
 }
@@ -72,6 +76,9 @@ func (a *Archive) verify(ctx context.Context, all *catalog.Catalog) (Verdict, er
 		faults = append(faults, found...)
 	}
 	v.Faults = append(v.Faults, a.verifySpares(ctx)...)
+	if err := a.verifyArchive(ctx, all, &v); err != nil {
+		return v, err
+	}
 	now, err := a.Catalog(ctx)
 	if err != nil {
 		return v, err
@@ -94,6 +101,48 @@ func (a *Archive) verify(ctx context.Context, all *catalog.Catalog) (Verdict, er
 	v.conclude(all)
 	v.Bytes = a.BytesRead() - before
 	return v, nil
+}
+
+// verifyArchive checks the objects that volumes need and no chain lists. Those may be the only copy of unread records.
+func (a *Archive) verifyArchive(ctx context.Context, all *catalog.Catalog, v *Verdict) error {
+	holds, err := readHolds(ctx, a.Store)
+	if v.Holds = slices.Sorted(maps.Keys(holds)); IsDamage(err) {
+		v.Faults = append(v.Faults, err.Error()+"; nothing is pruned until it is deleted")
+	} else if err != nil {
+		return err
+	}
+	keeper := all.Keeper(slices.Collect(maps.Values(holds))...)
+	for _, err := range ahead(ctx, func(yield func(func(context.Context) (int, error)) bool) {
+		for _, prefix := range catalog.PiecePrefixes {
+			for name, err := range a.Store.List(ctx, prefix, "") {
+				p, ok := catalog.ParsePiece(name)
+				if ch := all.Chain(p.Chain); err == nil && (!ok || !keeper.Claimed(p) || prefix == catalog.LogPrefix && ch != nil && p.Last >= ch.First) {
+					continue
+				}
+				if !yield(func(ctx context.Context) (_ int, failure error) {
+					if err == nil {
+						_, failure = a.get(ctx, name)
+					}
+					return 0, cmp.Or(err, failure)
+				}) {
+					return
+				}
+			}
+		}
+	}) {
+		if errors.Is(err, bucket.ErrDamaged) {
+			v.Faults = append(v.Faults, err.Error()+", and the archive may need it")
+		} else if err != nil && !IsDamage(err) { // one that is missing now has just been pruned
+			return err
+		}
+	}
+	missing, _, err := a.missingFromArchive(ctx, all)
+	for group := range all.Groups {
+		if missing[group] != "" {
+			v.Faults = append(v.Faults, "the archive lacks "+missing[group])
+		}
+	}
+	return err
 }
 
 // verifySpares names the damaged ones of the objects beside the catalog. They may be missing, as in a backup's first minute.

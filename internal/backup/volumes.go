@@ -50,17 +50,18 @@ type volumeShelf struct {
 	ctx          context.Context
 	term         *term
 	group, chain int
+	stored       int64 // objects
 }
 
-func (s volumeShelf) Begin(of volume.Span, head bool) (*blocks.Writer, error) {
-	p := catalog.Piece{Prefix: catalog.PagesPrefix, Chain: s.chain, Group: s.group, First: of.First, Last: of.Last}
-	if head {
+func (s *volumeShelf) Begin(of volume.Span, head bool) (*blocks.Writer, error) {
+	p := catalog.Piece{Prefix: catalog.PagesPrefix, Chain: s.chain, Group: s.group, First: of.First, Last: of.Last}.Numbered(s.stored)
+	if s.stored++; head {
 		p.Prefix = catalog.VolumePrefix
 	}
 	return s.term.beginBlocks(p, 0)
 }
 
-func (s volumeShelf) Put(w *blocks.Writer) error {
+func (s *volumeShelf) Put(w *blocks.Writer) error {
 	return s.term.putSealed(s.ctx, w.Name, bucket.SealBlocks(w), len(w.Bytes()))
 }
 
@@ -130,7 +131,7 @@ func (c *Copier) store(ctx context.Context, v chainVolume) error {
 	if err != nil {
 		return err
 	}
-	label, err := v.Bind(c.w.shape, volumeShelf{ctx, t, c.group, v.chain})
+	label, err := v.Bind(c.w.shape, &volumeShelf{ctx: ctx, term: t, group: c.group, chain: v.chain})
 	if err == nil {
 		c.binding.stored(v, label)
 	}

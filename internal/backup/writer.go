@@ -57,7 +57,8 @@ type Writer struct {
 	shape      volume.Shape
 	written    atomic.Int64
 	saved      atomic.Pointer[catalog.Catalog]
-	switched   atomic.Bool // a group has been seen in format 7
+	missing    atomic.Pointer[map[int]string] // see missingOf
+	switched   atomic.Bool                    // a group has been seen in format 7
 
 	opening  sync.Mutex
 	term     *term

@@ -44,14 +44,14 @@ func (n *Node) watchDisk() {
 	}
 	b.report = b.Report(short)
 	switch {
-	case !b.WantsCheckpoint(now, n.applied.floor, n.applied.commit, b.report.Shortage):
+	case !b.WantsCheckpoint(now, n.applied.localFloor(), n.applied.commit, b.report.Shortage):
 	case b.report.Shortage == budget.LogShortage && n.vsr.Lends():
-		n.vsr.Reclaim(n.applied.floor)
+		n.vsr.Reclaim(n.applied.localFloor())
 	case b.Full() || b.report.Shortage == budget.CheckpointShortage:
 		// A new one frees space by itself: the state shrinks as records are released, and what was allocated for it is given back.
 		n.vsr.Checkpoint()
 	default:
-		n.vsr.Reclaim(n.applied.floor)
+		n.vsr.Reclaim(n.applied.localFloor())
 	}
 }
 

@@ -31,6 +31,7 @@ type reporter struct {
 func (r reporter) Note() vsr.Note {
 	note := r.Health.Note()
 	note.TableMemory, note.Unchecked = r.node.config.TableMemory(), r.node.disk.Unchecked() > 0
+	note.Vouches = r.node.archivist.prover.Vouches()
 	return note
 }
 

@@ -8,6 +8,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/budget"
+	"corvale.example/harrowgate/internal/replica/coldlog"
 	"corvale.example/harrowgate/internal/replica/health"
 	"corvale.example/harrowgate/internal/replica/logread"
 )
@@ -36,6 +37,8 @@ const (
 
 	// keepPause follows a step that could do nothing.
 	keepPause = time.Second
+	// archivePause takes its place if that step had to ask a store.
+	archivePause = time.Minute
 	// tidyPause follows a look for kept records that have been released.
 	tidyPause = 50 * time.Millisecond
 	// surveySamples of the log show whether a run of unread records would fit.
@@ -95,6 +98,7 @@ type keeper struct {
 	tidyAfter wire.Commit // the parcels through this commit number have been looked at in this round; 0 between rounds
 	releases  uint64      // broker.Keeping.Releases when the last round began
 	slack     slack
+	random    uint64 // of a step that is to be repeated once the archive's cache has what it lacked; or 0
 }
 
 // makeWayFor notes that a position may not advance for lack of room, since it is not the oldest.
@@ -111,13 +115,14 @@ func (n *Node) makeWayFor(position wire.Commit) {
 type keepStep struct {
 	broker.Keeping
 	reader        *logread.Reader
+	log           *coldlog.Log
 	size, parcel  int // bytes to copy in all, and for each parcel
 	room          int // for more kept bytes
 	heldUp        wire.Commit
-	random        uint64
-	crowded       bool // see spaceToCopy
-	spent         bool // see spentForCopies
-	free, reserve int  // of the fullest file system, if spent
+	pause         time.Duration // after finding that it is blocked
+	crowded       bool          // see spaceToCopy
+	spent         bool          // see spentForCopies
+	free, reserve int           // of the fullest file system, if spent
 
 	keeper  // as it is to be after the step
 	remains []logread.Remains
@@ -140,6 +145,9 @@ func (n *Node) keep() {
 	}
 	k, state, b, limit := &t.keeper, &n.applied.keeping, &n.budget, n.keepingBudget()
 	old := state.Reaching(limit / keepFromShare)
+	if n.applied.archive.Store != "" {
+		old = state.Reaching(limit / keepFromArchived)
+	}
 	spared := overdue(state, n.applied.Limits.MaxBytes)
 	old = max(old, spared)
 	// A salvage can leave more kept records than the share allows. They too must not chase each other.
@@ -180,7 +188,11 @@ func (n *Node) keep() {
 
 func (n *Node) runKeepStep(work func(*keepStep) error, limit int64) {
 	t := n.term
-	s := &keepStep{Keeping: n.applied.keeping, keeper: t.keeper, reader: n.machine.broker.NewReader(n.disk), heldUp: t.heldUp, random: n.host.Random()}
+	log := coldlog.NewLog(n.archivist.cache, n.applied.archive.List, n.machine.broker.NewDecoder(), n.disk, nil)
+	s := &keepStep{Keeping: n.applied.keeping, keeper: t.keeper, reader: n.machine.broker.NewReader(log), log: log, heldUp: t.heldUp, pause: keepPause}
+	if s.random = cmp.Or(s.random, n.host.Random()); s.Through < n.applied.archive.Local() {
+		s.pause = archivePause
+	}
 	s.slack.recount(s.Parcels)
 	s.room, s.size = int(max(0, KeptLimit(limit)-s.Bytes+s.slack.total)), int(min(maxKeepStep, limit/128))
 	if n.budget.Used >= n.keepingBudget() { // so that copies which free nothing add little
@@ -205,9 +217,15 @@ func (n *Node) runKeepStep(work func(*keepStep) error, limit int64) {
 		for i := range s.remains {
 			commands = broker.AppendKeep(commands, &s.remains[i])
 		}
+		if last := len(s.remains) - 1; err == nil && last >= 0 && s.remains[last].Through > s.Through {
+			log.PlanAll(s.remains[last].Through, s.Swept)
+		}
 	}, func() {
 		k := &t.keeper
-		*k = s.keeper
+		if *k = s.keeper; !log.Lacks() {
+			k.random = 0
+		}
+		n.archivist.cache.Supply(log, nil)
 		switch {
 		case n.term != t:
 		case err != nil: // replication mends a hole, and the floor may have passed the stretch
@@ -237,10 +255,10 @@ func (s *keepStep) extend(until wire.Commit, now time.Duration) error {
 	after, examined := s.Through, 0
 	for after < until && s.copied < s.size && examined < keepExamines*s.size {
 		r, err := s.reader.LogRemains(after, until, s.parcel, s.room-s.copied, keepExamines*s.size-examined)
-		if err != nil {
+		if err != nil && (!s.log.Lacks() || after == s.Through) {
 			return err
 		}
-		if r.Through == after {
+		if err != nil || r.Through == after {
 			break
 		}
 		s.add(r)
@@ -262,7 +280,7 @@ func (s *keepStep) extend(until wire.Commit, now time.Duration) error {
 		s.blocked = !fits
 	}
 	if s.blocked {
-		s.remains, s.copied, s.retry = nil, 0, now+keepPause
+		s.remains, s.copied, s.retry = nil, 0, now+s.pause
 	}
 	return nil
 }

@@ -31,6 +31,7 @@ type applied struct {
 	timing            broker.Timing
 	dates             loggedDates
 	keeping           broker.Keeping
+	archive           broker.Archiving
 	revocations       broker.Revocations
 	shared            broker.Shared
 	news              wire.Commit
@@ -59,6 +60,9 @@ type applied struct {
 	digest uint64
 }
 
+// localFloor is broker.Broker.LocalFloor.
+func (a *applied) localFloor() wire.Commit { return max(a.floor, a.archive.Local()) }
+
 func (m *machine) report() applied {
 	op, commit := m.broker.Applied()
 	a := applied{
@@ -70,7 +74,7 @@ func (m *machine) report() applied {
 	a.timing, a.passBytes, a.dates = m.broker.Timing(), m.broker.PassBytes(), m.dates
 	a.expiring, a.due, a.expiredMQTT = m.broker.Expiring(), m.broker.Due(), m.broker.HasExpiredMQTT()
 	a.lineage, a.naming, a.inherited = m.broker.Lineage(), m.broker.Naming(), m.broker.InheritedLimits()
-	a.gauges, a.dueWills = m.broker.Gauges(), m.broker.HasDueWills()
+	a.gauges, a.dueWills, a.archive = m.broker.Gauges(), m.broker.HasDueWills(), m.broker.Archiving()
 	a.splits, a.deleting = m.broker.Splits(), a.deleting || m.broker.Pruning() || m.broker.Reviewing() || m.broker.SweepingMQTT()
 	a.lineups, m.answered = m.broker.Lineups(), nil
 	return a

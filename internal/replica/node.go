@@ -14,6 +14,7 @@ import (
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/budget"
 	"corvale.example/harrowgate/internal/replica/clock"
+	"corvale.example/harrowgate/internal/replica/coldlog"
 	"corvale.example/harrowgate/internal/replica/fetches"
 	"corvale.example/harrowgate/internal/replica/health"
 	"corvale.example/harrowgate/internal/replica/logread"
@@ -86,6 +87,10 @@ type Config struct {
 	// for the log. Further batches are answered without it. 16 MiB.
 	EdgeQueueBytes int
 
+	// Fetch reads the archive's stores, and ArchiveCacheBytes of what it has read are kept; coldlog.CacheBytes.
+	Fetch             coldlog.Fetcher
+	ArchiveCacheBytes int
+
 	// Postponement says when a checkpoint waits.
 	Postponement Postponement
 
@@ -130,20 +135,21 @@ type Node struct {
 	health  *health.Monitor
 	machine machine
 
-	applied  applied
-	view     vsr.View
-	term     *term // nil unless this node is the primary
-	edges    edges
-	sharing  int // see wire.Sharing; 0 until an edge has said
-	formats  formats
-	clock    *clock.Keeper
-	reads    *fetches.Scheduler
-	budget   diskUse
-	counts   Counts
-	history  history
-	doubt    diskDoubt
-	checker  logChecker
-	recalled []wire.Revocation // see Recall
+	applied   applied
+	view      vsr.View
+	term      *term // nil unless this node is the primary
+	edges     edges
+	sharing   int // see wire.Sharing; 0 until an edge has said
+	formats   formats
+	clock     *clock.Keeper
+	reads     *fetches.Scheduler
+	budget    diskUse
+	counts    Counts
+	history   history
+	doubt     diskDoubt
+	checker   logChecker
+	archivist *archivist
+	recalled  []wire.Revocation // see Recall
 }
 
 // Counts are totals since the node started.
@@ -164,9 +170,10 @@ func New(config Config, host Host, disk Disk, found vsr.Recovered) *Node {
 	if config.Wall == nil {
 		n.config.Wall = func() time.Time { return time.Unix(0, int64(host.Now())) }
 	}
+	n.archivist = newArchivist(n)
 	n.reads = fetches.New(fetches.Config{
 		EntryBytes: n.config.EntryBytes, CheckpointBytes: n.config.CheckpointBytes, Foreign: n.noteNumber, Allowance: ownDisk{n},
-		NewDecoder: func() logread.Decoder { return n.machine.broker.NewDecoder() }, Serving: n.serving,
+		NewDecoder: func() logread.Decoder { return n.machine.broker.NewDecoder() }, Serving: n.serving, Archive: n.archivist.cache,
 	}, host, disk)
 	n.setApplied(n.machine.report())
 	n.clock = clock.New(clock.Config{Replicas: config.Replicas, Wall: n.config.Wall, Elapsed: n.config.Elapsed, Log: n.loggedTime})
@@ -198,6 +205,7 @@ func (n *Node) Tick() {
 	n.watchDisk()
 	n.judgeHealth()
 	n.keep()
+	n.archivist.tick()
 	n.raiseFormat()
 	n.growTables()
 	n.checkLog()
@@ -269,7 +277,7 @@ func (o observed) Run(lane vsr.Lane, work, done func()) {
 func (n *Node) setApplied(report applied) {
 	report.newborn = report.splits.Enter(&report.lineups, n.config.Lineup)
 	n.applied, n.applied.answered = report, nil
-	n.reads.Advance(fetches.Applied{Op: report.op, Commit: report.commit, Floor: report.floor})
+	n.reads.Advance(fetches.Applied{Op: report.op, Commit: report.commit, Floor: report.floor, Archive: report.archive.List})
 }
 
 // absorb takes in the broker's new state, and delivers the answers behind it.

@@ -42,7 +42,7 @@ _SAYS_MADE, _RESUMED, _FETCH_HAS_PLACE, _POSITION_HAS_PLACE = 4, 8, 16, 128
 _MAX_GIVEN = 16
 _MADE_WHENEVER, _MADE_TO_OUTBID = 2**64 - 1, 2**64 - 2
 _OK, _RETRY_LATER, _INVALID = wire.Result.OK, wire.Result.RETRY_LATER, wire.Result.INVALID
-_TRUNCATED, _FORBIDDEN, _NOT_FOUND, _FENCED, _DEFERRED = 14, 15, 16, 17, 18
+_TRUNCATED, _FORBIDDEN, _NOT_FOUND, _FENCED, _DEFERRED, _DAMAGED = 14, 15, 16, 17, 18, 19
 _OFFER_EVERY = 1.0  # Seconds between the offers of a commit that a full disk has declined.
 _POSITIONED_BODY = struct.Struct("<QBQQBQQQQ")  # An answer may end early, and the rest is then 0.
 _DELIVERY_TAIL = struct.Struct("<QQB")
@@ -384,6 +384,10 @@ class Reader:
         if result == _TRUNCATED and self._skip_released and not self._onward:
             self._onward, self._at_end = True, False
             return None
+        if result == _DAMAGED:
+            size = len(frame) - (_DELIVERY_TAIL.size if flags & _HAS_TAIL else 0)
+            why = bytes(frame[_DELIVERY_HEAD.size : size]).decode(errors="replace")
+            raise ReadError(f"reading {self._prefix!r} needs an object to be put back: {why}")
         _check(result, f"reading {self._prefix!r} after {self.place.after}", sure=sure)
         if caught_up and head < self._origin:
             why = f"the position is {self._origin}, and this cluster has reached only {head}"

@@ -64,13 +64,20 @@ func (r Reader) RowsAt(number wire.Commit) ([]Row, error) {
 	return r.from(func(s *Span) bool { return s.Commit >= number })
 }
 
-// Entries returns those of some blocks.
-func (r Reader) Entries(rows ...Row) (entries []vsr.Entry, _ error) {
+func partsOf(rows []Row) []Part {
 	parts := make([]Part, len(rows))
 	for i := range rows {
 		parts[i] = rows[i].Part()
 	}
-	contents, err := r.Load(parts...)
+	return parts
+}
+
+// Prefetch asks a source that has a cache for some blocks.
+func (r Reader) Prefetch(rows ...Row) { _, _ = r.Load(partsOf(rows)...) }
+
+// Entries returns those of some blocks.
+func (r Reader) Entries(rows ...Row) (entries []vsr.Entry, _ error) {
+	contents, err := r.Load(partsOf(rows)...)
 	if err != nil {
 		return nil, err
 	}

@@ -79,7 +79,7 @@ func appendVarints(b []byte, values ...uint64) []byte {
 	return b
 }
 
-// A Label stands for a volume, in about 150 bytes. It has the key of the head, so it is as secret as the records.
+// A Label stands for a volume, in about 200 bytes. It has the key of the head, so it is as secret as the records.
 type Label struct {
 	Span
 	Sum  uint64 // of the last entry, which vouches for all before it

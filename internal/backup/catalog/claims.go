@@ -74,3 +74,21 @@ func (k Keeper) KeepsThrough(p Piece) (through vsr.Op) {
 	}
 	return through
 }
+
+// Claimed reports whether some claim keeps an object, whether or not its chain does.
+func (k Keeper) Claimed(p Piece) bool {
+	p.Chain = -1
+	return p.Group < len(k.Groups) && k.KeepsThrough(p) != 0
+}
+
+// Covers reports whether it keeps all that a claim with a last op needs.
+func (k Keeper) Covers(claim archived.Claim) bool {
+	for op := claim.First; op <= claim.Last; op++ {
+		through := k.KeepsThrough(Piece{Chain: -1, Group: claim.Group, First: op, Last: op, Tag: 1})
+		if through == 0 {
+			return false
+		}
+		op = min(through, claim.Last)
+	}
+	return true
+}

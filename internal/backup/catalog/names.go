@@ -53,6 +53,12 @@ type Piece struct {
 // PiecePrefixes are those of the objects that a Piece names.
 var PiecePrefixes = []string{VolumePrefix, PagesPrefix, CopyPrefix, LogPrefix}
 
+// Numbered returns the name of one of a volume's objects. They are numbered in place of a time, so the head's says how many came before it.
+func (p Piece) Numbered(number int64) Piece {
+	p.Latest = time.UnixMilli(number).UTC()
+	return p
+}
+
 // Name returns that of its object.
 func (p Piece) Name() string {
 	name := cmp.Or(p.Prefix, LogPrefix) + fmt.Sprintf(pieceFormat, p.Chain, p.Last/opsPerFolder, p.Last, p.First, max(0, p.Latest.UnixMilli()))

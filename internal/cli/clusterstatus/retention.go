@@ -45,6 +45,9 @@ func DescribeRetention(r admin.Retention) string {
 	if r.MinAgeMS > 0 {
 		until = "for at least " + cli.FromMillis(r.MinAgeMS).String() + " and until read"
 	}
+	if r.Archive != "" {
+		until += ", the older ones in " + cli.Quote(r.Archive)
+	}
 	switch {
 	case r.MaxAgeMS > 0 && r.MaxBytes > 0:
 		return until + ", but at most " + age + " and " + size

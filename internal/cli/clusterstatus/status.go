@@ -222,6 +222,9 @@ func Warnings(op *cli.Operator, o Report) (warnings []string) {
 			warnings = append(warnings, backup.Warnings()...)
 		}
 	}
+	for _, r := range o.Replicas {
+		warnings = append(warnings, r.ArchiveWarnings()...)
+	}
 	return warnings
 }
 
@@ -257,6 +260,9 @@ func (s Report) write(w io.Writer) {
 		}
 		fmt.Fprintf(w, "Format\t%s%s\n", s.describeFormat(r), s.describeRollback(r))
 		fmt.Fprintf(w, "Retention\t%s; floor at commit %d\n", DescribeRetention(r.Retention), r.Log.Floor)
+		if r.Archive != nil {
+			fmt.Fprintf(w, "Archive\t%s\n", r.Archive.Describe())
+		}
 	}
 	for _, r := range s.Replicas {
 		for _, backup := range r.Backups {

@@ -20,12 +20,15 @@ type FleetFlags struct {
 	given      func(flag string) bool
 	gateways   int
 	writeEvery config.Duration
+	unread     config.Duration
 }
 
 func addFleetFlags(cmd *cobra.Command) *FleetFlags {
 	f := &FleetFlags{given: cmd.Flags().Changed, writeEvery: config.Duration{Duration: time.Minute}}
 	cmd.Flags().IntVar(&f.gateways, "gateways", 0, "size the limits and the disk budget for so many, and say what hardware they need")
 	cmd.Flags().Var(&f.writeEvery, "write-every", "with --gateways, the average time between one gateway's writes")
+	cmd.Flags().Var(&f.unread, "unread", "with --gateways, how long a reader may be away, such as 30d; beyond some hours that takes an archive (default 1h)")
+	cmd.Flags().Lookup("unread").DefValue = ""
 	return f
 }
 
@@ -41,6 +44,10 @@ func (f *FleetFlags) size(spec *config.Spec, onlyAsking bool) (*capacity.Needs, 
 	switch {
 	case !f.given("gateways") && f.given("write-every"):
 		return nil, errors.New("--write-every needs --gateways")
+	case !f.given("gateways") && f.given("unread"):
+		return nil, errors.New("--unread needs --gateways")
+	case f.given("unread") && (f.unread.Duration < time.Hour || f.unread.Duration > 3660*24*time.Hour):
+		return nil, fmt.Errorf("--unread is %v; it must be from an hour to ten years", f.unread)
 	case !f.given("gateways"):
 		return nil, nil
 	case f.gateways < 1 || f.gateways > capacity.MaxGateways:
@@ -51,7 +58,7 @@ func (f *FleetFlags) size(spec *config.Spec, onlyAsking bool) (*capacity.Needs, 
 	if err := CheckGroupCount(spec.Groups); err != nil {
 		return nil, err
 	}
-	fleet := capacity.Fleet{Gateways: f.gateways, Groups: spec.Groups, WriteEvery: f.writeEvery.Duration}
+	fleet := capacity.Fleet{Gateways: f.gateways, Groups: spec.Groups, WriteEvery: f.writeEvery.Duration, Unread: f.unread.Duration}
 	limits.SizeFor(fleet)
 	if onlyAsking && !f.given("groups") {
 		fleet.Groups = 0
@@ -72,8 +79,16 @@ func (f *FleetFlags) writeNeeds(w io.Writer, n *capacity.Needs, made *config.Clu
 	cli.TableRow(w, "Edges", fmt.Sprintf("%d machines of %d cores, of which %d may be the replicas' machines",
 		n.EdgeMachines, capacity.MachineCores, min(n.EdgeMachines, 5*n.Groups)))
 	cli.TableRow(w, "Memory", config.Size(n.ReplicaMemory).Rounded()+" for each replica")
-	cli.TableRow(w, "Disk", fmt.Sprintf("%s for each replica, which holds an hour of unread records; %s for each further hour",
-		config.Size(n.ReplicaDisk).Rounded(), config.Size(n.DiskPerHour).Rounded()))
+	holds := "an hour"
+	if n.DiskHours > 1 {
+		holds = fmt.Sprint(n.DiskHours, " hours")
+	}
+	cli.TableRow(w, "Disk", fmt.Sprintf("%s for each replica, which holds %s of unread records; %s for each further hour",
+		config.Size(n.ReplicaDisk).Rounded(), holds, config.Size(n.DiskPerHour).Rounded()))
+	if n.Store > 0 {
+		cli.TableRow(w, "Store", fmt.Sprintf(`%s for %v of records, with "harrowgate retention --archive"; the disks outlast about %d hours without it`,
+			config.Size(n.Store).Rounded(), f.unread, n.DiskHours*2/5))
+	}
 	if n.Groups > 1 {
 		fmt.Fprintln(w, "\nIf these gateways get commands, add 5 machines, and run \"harrowgate split 0 --all\" once the cluster is up. Commands then never queue behind a peak's readings.")
 	}

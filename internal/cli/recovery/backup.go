@@ -43,13 +43,17 @@ none of the cluster's keys, so keep a copy of cluster.toml and authority/ elsewh
 	}
 	openStore := cli.AddStoreFlag(cmd, "to", "the backup's "+cli.URLUsage)
 	cmd.Flags().BoolVarP(&job.Follow, "follow", "f", false, "keep copying what is written")
+	standsBy := cmd.Flags().Bool("stand-by", false, "with --follow, wait while another process fills the store, and take over 30s after it stops")
 	cmd.Flags().Var(&keep, "keep", "delete what no restore of the last so much time needs, such as 35d (default: delete nothing)")
 	cmd.Flag("keep").DefValue = ""
 	cmd.Flags().StringArrayVar(&job.Recipients, "encrypt-to", nil, "encrypt to this public `key`, from \"backup keygen\"; may be repeated")
-	cmd.AddCommand(newBackupVerifyCommand(), newBackupKeygenCommand(), newBackupForgetCommand(), newExchangeTracesCommand())
+	cmd.AddCommand(newBackupVerifyCommand(), newBackupKeygenCommand(), newBackupForgetCommand(), newExchangeTracesCommand(), newHoldCommand())
 	return cli.OnClusterInSteps(cmd, func(ctx context.Context, op *cli.Operator, _ []string) (err error) {
 		if cmd.Flags().Changed("keep") && keep.Duration <= 0 {
 			return errors.New("--keep must be above 0; to keep everything, leave it out")
+		}
+		if *standsBy && !job.Follow {
+			return errors.New("--stand-by needs --follow")
 		}
 		if job.Store, err = openStore(); err != nil {
 			return err
@@ -60,7 +64,12 @@ none of the cluster's keys, so keep a copy of cluster.toml and authority/ elsewh
 		job.Cluster, job.Keep, job.Timeout = op.Cluster, keep.Duration, op.Timeout
 		job.Tell = func(notice string) { op.Warn(errors.New(notice)) }
 		job.Opened = func() { _ = op.Cluster.NoteBackup(job.Store.String()) } // the folder may be read-only
-		writer, err := job.Run(ctx)
+		var writer *backup.Writer
+		if *standsBy {
+			err = job.StandBy(ctx, backup.TakeOverAfter)
+		} else {
+			writer, err = job.Run(ctx)
+		}
 		if job.Follow && ctx.Err() != nil {
 			return nil // the only way to end --follow
 		} else if err != nil {
@@ -121,6 +130,9 @@ It needs no cluster, and may run beside "backup --follow".`,
 		err = out.Print(v, func(w io.Writer) {
 			for _, fault := range v.Faults {
 				fmt.Fprintln(w, fault)
+			}
+			for _, hold := range v.Holds {
+				fmt.Fprintf(w, "%s keeps archived records for another cluster. Delete it once that no longer needs them.\n", hold)
 			}
 			fmt.Fprintf(w, "Read %v of the backup of cluster %s. It can restore %v.\n", config.Size(v.Bytes).Rounded(), v.Cluster, v.Times)
 			for group := 0; group < len(v.Groups) && len(v.Groups) > 1; group++ {

@@ -77,6 +77,7 @@ Start the new cluster, and then run "harrowgate restore finish".`,
 		} else if err != nil {
 			return err
 		}
+		keepArchives(ctx, successor.ID, groups)
 		if *replace {
 			postStatement(ctx, op.Output, restore.From.Store.String(), successor, putStatement)
 		}
@@ -115,6 +116,9 @@ func writeRestored(w io.Writer, successor config.Cluster, groups []salvage.Resto
 		fmt.Fprintf(w, "The old cluster's folder could not record this (%s).\n", first.Unrecorded)
 	}
 	fmt.Fprintf(w, "It has the newest revocations and limits, and keeps records %s. If that is wrong, change it before you finish.\n", clusterstatus.DescribeRetention(first.Retention))
+	if first.Retention.Archive != "" {
+		fmt.Fprintln(w, `It adds nothing to the old cluster's archive. Start a backup to a new URL, and give that to "harrowgate retention --archive".`)
+	}
 	fmt.Fprintln(w, "A consumer that keeps its own position is stopped, with an error that gives the cursor to go on from.")
 	if replaces {
 		fmt.Fprintf(w, "It replaces the old cluster. An old replica stops for good once a client or its backup shows it that, or you copy %s into its folder.\n", successor.StatementPath())

@@ -93,6 +93,7 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 		if err != nil {
 			return noteSplits(op, err)
 		}
+		keepArchive(cmd.Context(), successor.ID, 0, &report)
 		return op.Print(struct {
 			Cluster config.ID `json:"cluster"`
 			salvage.Report
@@ -144,6 +145,7 @@ func salvageGroup(ctx context.Context, op *cli.Operator, survivor salvage.Surviv
 	if err != nil {
 		return noteSplits(op, err)
 	}
+	keepArchive(context.WithoutCancel(ctx), op.Cluster.ID, group, &report) // a salvage often outlasts --timeout
 	err = op.Print(struct {
 		cli.InGroup
 		salvage.Report
@@ -186,6 +188,7 @@ func noteSplits(op *cli.Operator, failure error) error {
 }
 
 func writeDamage(w io.Writer, report salvage.Report, budget config.Size) {
+	writeArchive(w, report)
 	if report.DroppedWills > 0 {
 		fmt.Fprintf(w, "%d MQTT wills are dropped, so a device that does not return is NOT reported as gone. %s in the cluster's folder lists them.\n", report.DroppedWills, report.WillsFile)
 	}

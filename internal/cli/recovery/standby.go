@@ -156,6 +156,7 @@ Then run "harrowgate restore finish".`,
 		if *replace {
 			postStatement(ctx, op.Output, c.From(), op.Cluster, putStatementApart)
 		}
+		keepArchives(ctx, op.Cluster.ID, groups)
 		for _, trouble := range c.Troubles {
 			op.Warn(trouble)
 		}

@@ -304,6 +304,8 @@ func (l *listing) refuse(m *refusalError) {
 		if !m.SurelyForeign() {
 			r.Shared = 0 // a program that went on from that number would be refused at the same place, for ever
 		}
+	case wire.Damaged:
+		r.Error = string(m.Data)
 	case wire.Forbidden:
 		r.Error = fmt.Sprintf("%q may read only the prefixes %q", l.identity.Name, l.identity.Readable())
 		if len(l.identity.Readable()) == 0 {

@@ -239,6 +239,10 @@ func (sub *subscriber) readRefused(s *subscription, m *wire.Delivery) {
 		s.at.Place, s.from, s.mark = m.Place(), m.Floor, noMark
 		return
 	}
+	if m.Result == wire.Damaged {
+		sub.owner.dismiss(mqtt.Errorf(mqtt.Unavailable, "reading %q: %s", s.prefix, m.Data))
+		return
+	}
 	reason := mqtt.Unsupported
 	if m.Foreign {
 		reason = mqtt.Unavailable // the next connection starts from a position of the new history

@@ -27,7 +27,7 @@ const WhyDropped = "it does not read its records, and other readers need the mem
 
 // An Answer is a frame for a client.
 type Answer struct {
-	// Delivery is its head. Data is not set: see Records.
+	// Delivery is its head. Data is only the reason of wire.Damaged: see Records.
 	wire.Delivery
 	// Buffer, if set, is a frame that the host gave to Core.Frame. After Taken it is the host's again.
 	Buffer []byte
@@ -64,6 +64,7 @@ func (a *Answer) Frame() wire.Frame {
 		for _, part := range a.parts {
 			frame = append(frame, part...)
 		}
+		frame = append(frame, a.Data...)
 		a.parts = nil // or a slow client would keep whole answers of the feed alive
 	}
 	return a.Seal(frame)
@@ -94,6 +95,9 @@ func (c *Core) passRefusal(r *reader, m *wire.Delivery) {
 	a.Foreign, a.View, a.Accepted, a.Sure = m.Foreign, m.View, m.Accepted, m.Sure
 	a.Result, a.Through, a.Elsewhere = m.Result, r.told.After, m.Result == wire.RetryLater && (c.replicas.CutOff || c.outage.lasts(c.now))
 	r.client.doubted = r.client.doubted || m.Result == wire.Truncated
+	if m.Result == wire.Damaged {
+		a.Data = m.Data
+	}
 	c.deliver(r, a)
 }
 

@@ -124,6 +124,14 @@ func (s *replicas) rank(now time.Duration, index int) int {
 	return currentBackup
 }
 
+// chooseBut returns the best replica that is not in a set.
+func (s *replicas) chooseBut(now time.Duration, set replicaSet, mine []int) (index int, ok bool) {
+	index = balance.Pick(len(s.Replicas), s.turn, func(i int) (balance.Load, int, bool) {
+		return balance.Load(s.Replicas[i].Load), mine[i], !set.has(i) && s.rank(now, i) != unfit
+	})
+	return index, index >= 0
+}
+
 // own returns the current backup that falls to this edge when all edges spread evenly, or else last.
 func (s *replicas) own(now time.Duration, seed uint64, last int) int {
 	var backups []int

@@ -41,6 +41,7 @@ type scanning struct {
 	size     int         // of the answers that it needs; 0 until that is known
 	cramped  bool        // its next record did not fit
 	admitted bool        // it has waited its turn for room
+	archiveReading
 }
 
 // A piece is one read at a replica.
@@ -95,7 +96,9 @@ func (c *Core) askPiece(r *reader, m *wire.Fetch, preferred int) *piece {
 	s := &c.scans
 	index, ok := int(r.Replica)-1, r.Replica != 0 && c.replicas.serves(int(r.Replica)-1)
 	switch {
-	case r.striped():
+	case r.Replica == 0 && r.unable != 0:
+		index, ok = c.replicas.chooseBut(c.now, r.unable, s.load)
+	case r.striped() || r.stripedAhead() && m.Until != r.Until:
 		index, ok = c.replicas.choose(c.now, c.stripeReplica(m.After), s.load)
 		if r.sourced {
 			m.AtLeast = max(m.AtLeast, min(r.After, r.head)) // the last stripe's replica may be ahead of this one
@@ -180,6 +183,9 @@ func (c *Core) takePiece(r *reader) {
 		// Only the edge had gone on in the history that was lost.
 		c.goBack(r)
 		return
+	case m.Result == wire.Unfetched || m.Result == wire.Damaged:
+		c.lackedInArchive(r, p)
+		return
 	case m.Result == wire.RetryLater:
 		c.replicas.shun(c.now, p.replica)
 		c.dropPieces(r)
@@ -191,6 +197,7 @@ func (c *Core) takePiece(r *reader) {
 		return
 	}
 	r.follow(m)
+	r.archiveReading = archiveReading{archived: m.Archived}
 	r.head, r.floor, r.sourced, r.doubted = max(r.head, m.Head), max(r.floor, m.Floor), true, false
 	r.cramped, r.size = m.Full && m.Count == 0, max(2*len(m.Data), r.size/2, smallAnswer)
 	if m.Full {
@@ -243,7 +250,7 @@ func (c *Core) readAhead(r *reader, last *piece) {
 			after = r.pieces[n-1].until
 		}
 		until, room := min(after+span, cmp.Or(r.Until, after+span)), largest
-		if r.striped() { // hundreds of shares may need room, so each takes only twice what it expects
+		if r.stripedAhead() { // hundreds of shares may need room, so each takes only twice what it expects
 			until = min(until, c.stripes().End(after))
 			room = min(room, smallAnswer+int(2*wire.Commit(size)*(until-after)/span))
 		}

@@ -13,6 +13,9 @@ func (c *Core) stripes() balance.Stripes { return balance.StripesFor(c.config.An
 // striped reports whether a reader reads each stripe at the backup where the other shares do.
 func (r *reader) striped() bool { return r.Share.Count > 1 && r.Replica == 0 }
 
+// stripedAhead reports whether a reader's pieces are cut to stripes. In the archive, a backup can then fetch its next ones before it is asked.
+func (r *reader) stripedAhead() bool { return r.striped() || r.archived && r.Replica == 0 }
+
 // stripeReplica returns the backup that serves the stripe after a position, or -1 if no backup is current.
 func (c *Core) stripeReplica(position wire.Commit) int {
 	backups := make([]int, 0, wire.MaxReplicas)

@@ -36,6 +36,8 @@ var (
 	// ErrMayHaveMissed is the ErrTruncated of a cluster that cannot tell.
 	ErrMayHaveMissed error = unsureError{}
 	ErrOtherCluster        = errors.New("the position belongs to another cluster")
+	// ErrDamaged says that the next records are in the archive, and that an object which has them is missing or damaged.
+	ErrDamaged = errors.New("the next records cannot be read until an object of the archive is put back")
 )
 
 type unsureError struct{}

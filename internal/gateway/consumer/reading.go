@@ -178,6 +178,8 @@ func (l *track) delivered(frame wire.Frame) error {
 		l.lostHistory(lostError(l.at.After, m.Place(), m.SurelyForeign()))
 	case m.Result == wire.Truncated:
 		l.truncated(fmt.Errorf("%w: the position is %d, and retention has passed %d", missed(m.Sure), l.at.After, m.Floor))
+	case m.Result == wire.Damaged:
+		l.stopReading(fmt.Errorf("%w: %q", ErrDamaged, m.Data))
 	case m.Result == wire.Invalid && l.config.Replica != 0:
 		l.stopReading(fmt.Errorf("the cluster has no replica %d", l.config.Replica-1))
 	case m.Result != wire.OK:

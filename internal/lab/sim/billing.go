@@ -179,7 +179,7 @@ func (k *clerk) take(group int, batch *consumer.Batch) {
 }
 
 func (k *clerk) end(err error) {
-	if !errors.Is(err, consumer.ErrFenced) || !k.rivalled {
+	if (!errors.Is(err, consumer.ErrFenced) || !k.rivalled) && !k.billing.w.excusesDamage(err) {
 		k.billing.w.failf("the clerk of share %v was told: %v", k.account.share, err)
 	}
 	k.quit(k.billing.w.upTo(300 * ms))

@@ -16,6 +16,7 @@ type cluster struct {
 	groups   []*World
 	couriers couriers
 	billing  *billing // nil unless groups are split
+	archive  *archive // nil in most runs
 	orders   orders
 	emptying bool      // see features
 	owners   *wire.Map // with every fork that is committed; nil until a split is planned

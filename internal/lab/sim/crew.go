@@ -120,7 +120,7 @@ func (k *worker) tick() {
 // end takes an error. Of two workers that start together the older may stay, so the newer is started again.
 func (k *worker) end(err error) {
 	c, share := k.crew, int(k.claim.Share.Index)
-	if !errors.Is(err, consumer.ErrFenced) || !k.lost {
+	if (!errors.Is(err, consumer.ErrFenced) || !k.lost) && !c.w.excusesDamage(err) {
 		c.w.failf("the worker %+v, whose share has been taken: %v, was told: %v", k.claim, k.lost, err)
 	}
 	c.w.count("crew: fenced", 1)

@@ -172,6 +172,11 @@ func (l *listener) drive() {
 	now := l.proc.Now()
 	for l.w.now >= l.busyUntil {
 		batch, ok, err := l.core.Take(now)
+		if l.identity.Role != edge.Gateway && l.w.excusesDamage(err) {
+			l.stop()
+			l.start()
+			return
+		}
 		if err != nil {
 			l.w.failf("%s was told: %v", l.identity.Name, err)
 		}

@@ -170,6 +170,10 @@ func (f *follower) tick() {
 			f.restart()
 			return
 		}
+		if f.w.excusesDamage(op.Err) {
+			f.restart()
+			return
+		}
 		if op.Err != nil {
 			f.w.failf("%s cannot store position %d: %v", f.identity.Name, op.Commit, op.Err)
 		}
@@ -200,6 +204,10 @@ func (f *follower) drive() {
 			// A limit that outruns each new position must be skipped, as the manual says.
 			f.config.SkipReleased = f.config.SkipReleased || f.deleting && f.outrun && w.healed
 			f.outrun = true
+			f.restart()
+			return
+		}
+		if w.excusesDamage(err) {
 			f.restart()
 			return
 		}

@@ -59,9 +59,9 @@ func (o *oracle) tallyKept(before, after *broker.Stats) {
 
 // checkReadable reads a successor's records through a commit number.
 func (s *successor) checkReadable(log logread.Log, through wire.Commit) {
-	reader, q := s.state.NewReader(log), logread.Query{Fetch: wire.Fetch{Until: through}}
+	serve, q := s.w.offline(s.state, log), logread.Query{Fetch: wire.Fetch{Until: through}}
 	for q.After < through {
-		if err := reader.Serve(&q); err != nil || q.Answer.Result != wire.OK {
+		if err := serve(&q); err != nil || q.Answer.Result != wire.OK {
 			s.w.failf("a successor cannot be read after %d: %v, %v", q.After, q.Answer.Result, err)
 		}
 		a := q.Answer
@@ -69,5 +69,6 @@ func (s *successor) checkReadable(log logread.Log, through wire.Commit) {
 		s.w.oracle.read(-1, &wire.Fetch{After: q.After}, &a, a.Released)
 		q.After, q.Onward = a.Through, a.Onward
 	}
+	s.w.count("archive: salvaged", uint64(len(s.state.Archiving().Proved())))
 	s.w.count("kept: salvaged", uint64(s.state.Stats().KeptRecords))
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"sort"
@@ -35,6 +36,7 @@ type oracle struct {
 	deletions    []deletion             // that an operator has asked for
 	deletable    map[string]bool        // topics whose next record may have offset 0
 	oldestParcel wire.Commit
+	proved       []provedVolume
 	offsets      map[string]uint64
 	bytes        int64 // of the log
 
@@ -57,7 +59,8 @@ type limitChange struct {
 type committed struct {
 	sum, digest uint64
 	first, last wire.Commit
-	view        vsr.View // of the replica that first applied it, or 0 in a restored log
+	view        vsr.View  // of the replica that first applied it, or 0 in a restored log
+	entry       vsr.Entry // if the cluster has an archive
 }
 
 // A write is one of a device's writes. Its payload starts with its index.
@@ -160,8 +163,11 @@ func (o *oracle) lastRecord() wire.Commit {
 	return o.records[len(o.records)-1].commit
 }
 
-// firstRetained returns the first op that has a commit number above the floor. One that only skips numbers has none.
-func (o *oracle) firstRetained() vsr.Op {
+// firstRetained returns the first op that the disks must have.
+func (o *oracle) firstRetained() vsr.Op { return max(o.firstAboveFloor(), o.firstLocal()) }
+
+// firstAboveFloor returns the first op that has a commit number above the floor. One that only skips numbers has none.
+func (o *oracle) firstAboveFloor() vsr.Op {
 	floor := o.reference.Floor()
 	at := sort.Search(len(o.log), func(i int) bool { return o.log[i].last > floor })
 	for floor > 0 && at < len(o.log) && o.log[at].first > o.log[at].last {
@@ -213,6 +219,10 @@ func (o *oracle) extend(e vsr.Entry) {
 	traceState(o.w.trace, &e, o.reference)
 	o.checkClocks(e)
 	o.log = append(o.log, committed{sum: e.Sum, digest: o.reference.Digest(), first: e.First(), last: e.Last})
+	if o.w.cluster.archive != nil {
+		o.log[e.Op-1].entry = vsr.Entry{Header: e.Header, Bytes: bytes.Clone(e.Bytes)}
+		o.learnArchive()
+	}
 	o.followFork(e)
 	known := len(o.records)
 	o.learnDeletions(e)

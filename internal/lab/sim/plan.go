@@ -51,6 +51,7 @@ type plan struct {
 	Peers, Clients weather
 	Disk           time.Duration // typical time of a lane's job
 
+	Archived   bool    // the cluster has an archive: see archive.go
 	Strays     float64 // the share of writes that nobody may read for long: see kept.go
 	WriteEvery time.Duration
 	Silence    float64 // chance that a gateway falls silent just after writing

@@ -24,6 +24,7 @@ func (w *World) backUpAll() {
 		return
 	}
 	w.backup = nil
+	w.cluster.archive.hold(w.index)
 	for _, m := range w.machines {
 		w.backup = append(w.backup, m.fs.Clone(w.rand.Uint64()))
 	}

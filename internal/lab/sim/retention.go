@@ -165,6 +165,8 @@ func (o *oracle) read(replica int, request *wire.Fetch, m *wire.Delivery, fromOl
 			o.w.failf("replica %d showed record %d, which was discarded at %d", replica, wr.commit, wr.discarded)
 		case wr.commit <= o.reference.Floor():
 			o.w.count("read: a record below the floor", 1)
+		case wr.commit <= o.reference.LocalFloor():
+			o.w.count("archive: record read", 1)
 		}
 	}
 	if len(data) > 0 {

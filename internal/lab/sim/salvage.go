@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -82,6 +83,10 @@ func (w *World) transplant(m *machine, survivor *vfs.Mem, delay time.Duration, r
 		Group: w.index, Map: w.cluster.owners, Lineup: w.successorLineup(), Replicas: m.size(),
 	})
 	if found.Head.Op == 0 {
+		return nil, report
+	}
+	if errors.Is(err, salvage.ErrHoleAboveArchive) { // checkRetained requires that a whole disk has none
+		w.count("archive: a disk with a hole was refused", 1)
 		return nil, report
 	}
 	if err != nil {

@@ -141,6 +141,7 @@ func (o *oracle) followSplit(e vsr.Entry) {
 	}
 	w.logf("group %d splits off after op %d", g.index, e.Op)
 	w.count("split: fork", 1)
+	w.count("archive: inherited", uint64(len(o.proved)))
 	if w.index != 0 {
 		w.count("split: of a child", 1)
 	}
@@ -225,6 +226,7 @@ func (w *World) playSplits(seed uint64, with features) Result {
 	w.guard(func() {
 		w.logf("plan %+v", w.plan)
 		w.start()
+		w.cluster.archive.misbehave()
 		if with.mqtt {
 			w.addPublishers()
 		}

@@ -81,6 +81,8 @@ var themes = []theme{
 		f.growth, p.Gateways, p.Holders, p.Leasing = false, 8+r.IntN(5), 0, pick(r, 0, 0, 0.3)
 		p.Limits.Sessions, p.Limits.Receipts, p.WriteEvery = pick(r, 1, 2, 3), 4+r.IntN(5), pick(r, 200*ms, 700*ms, 2*time.Second)
 	}, []string{"operator", "crash", "crash of all", "wiped disk", "gateway reboot", "gateway silence", "old frame"}},
+	{"archive", func(_ *features, p *plan, _ *rand.Rand) { p.Archived, p.Consumers = true, max(1, p.Consumers) },
+		[]string{"crash", "crash of all", "handover", "partition", "wiped disk", "old disk", "consumer restart", "retention limit", "topics deleted", "salvage", "stepped clocks"}},
 	{"groups", func(f *features, _ *plan, _ *rand.Rand) { f.grouped = true },
 		[]string{"revocation", "edge crash", "stranded edge"}},
 }

@@ -124,6 +124,7 @@ func (w *World) play(seed uint64, with features) Result {
 	w.guard(func() {
 		w.logf("plan %+v", w.plan)
 		w.start()
+		w.cluster.archive.misbehave()
 		if w.plan.Memory != nil && r.IntN(2) == 0 {
 			w.meddleWithLimits()
 		}
@@ -188,6 +189,9 @@ func newWorld(r *rand.Rand, p plan, trace io.Writer) *World {
 }
 
 func (w *World) start() {
+	if w.plan.Archived || w.cluster.archive != nil {
+		w.addArchive()
+	}
 	for i := range w.plan.Replicas {
 		w.machines = append(w.machines, newMachine(w, i))
 	}

@@ -48,6 +48,8 @@ type Backup struct {
 	Trouble  string    `json:"trouble,omitempty"`
 	// Copied is the last commit number that it has.
 	Copied wire.Commit `json:"copied,omitempty"`
+	// Missing names objects of the archive that a listing of the store has not shown.
+	Missing string `json:"missing,omitempty"`
 	// GapFrom and GapTo are the newest stretch of time that cannot be restored.
 	GapFrom time.Time `json:"gap_from,omitzero"`
 	GapTo   time.Time `json:"gap_to,omitzero"`
@@ -223,6 +225,9 @@ func (b Backup) Warnings() (warnings []string) {
 		warnings = append(warnings, fmt.Sprintf("the backup to %q %s, and is failing: %q", b.To, b.Describe(), b.Trouble))
 	case b.BehindMS > BackupLate.Milliseconds():
 		warnings = append(warnings, fmt.Sprintf("the backup to %q %s", b.To, b.Describe()))
+	}
+	if b.Missing != "" {
+		warnings = append(warnings, fmt.Sprintf("the archive %q has LOST %q; put that back", b.To, b.Missing))
 	}
 	if b.RecentGap {
 		warnings = append(warnings, fmt.Sprintf("the backup to %q has a GAP: it cannot restore the times between %s and %s", b.To, b.GapFrom.Format(time.RFC3339), b.GapTo.Format(time.RFC3339)))

@@ -64,6 +64,9 @@ type Configure struct {
 	MinAgeMS *int64 `json:"keep_at_least_ms,omitempty"`
 	MaxAgeMS *int64 `json:"max_age_ms,omitempty"`
 	MaxBytes *int64 `json:"max_bytes,omitempty"`
+	// Archive is a store's URL, or empty for none. A store needs the operator's word that it outlives a site, which the audit trail then has.
+	Archive            *string `json:"archive,omitempty"`
+	StoreSurvivesASite bool    `json:"store_survives_a_site,omitempty"`
 }
 
 // A Revocation refuses a name's certificates that were issued before a time.
@@ -94,6 +97,7 @@ func (c Configure) Apply(limits Limits, retention Retention) (Limits, Retention)
 	set(&retention.MinAgeMS, c.MinAgeMS)
 	set(&retention.MaxAgeMS, c.MaxAgeMS)
 	set(&retention.MaxBytes, c.MaxBytes)
+	set(&retention.Archive, c.Archive)
 	return limits, retention
 }
 
@@ -110,6 +114,9 @@ func (c Configure) validate() error {
 	l, r := c.Apply(Limits{valid.Sessions, valid.Lease.Milliseconds(), valid.Receipts, valid.Topics}, Retention{})
 	if min(l.LeaseMS, r.MinAgeMS, r.MaxAgeMS, r.MaxBytes) < 0 || max(l.LeaseMS, r.MinAgeMS, r.MaxAgeMS) > maxAge.Milliseconds() {
 		return errors.New("a time or size is negative, or a time is over 100 years")
+	}
+	if r.Archive != "" && !c.StoreSurvivesASite {
+		return errors.New("an archive has the only copy of old records, so it needs your word that its store survives the loss of a site")
 	}
 	if l.Receipts == broker.Automatic {
 		l.Receipts = valid.Receipts

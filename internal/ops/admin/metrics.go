@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -37,7 +38,7 @@ func ready(s Status) error {
 
 // Metrics lists a replica's metrics.
 func Metrics(s Status) []telemetry.Metric {
-	return append(append(s.metrics(), s.Capacity.metrics()...), backupMetrics(s.Backups)...)
+	return slices.Concat(s.metrics(), s.Capacity.metrics(), backupMetrics(s.Backups), s.archiveMetrics())
 }
 
 func (s Status) metrics() []telemetry.Metric {

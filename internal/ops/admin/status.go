@@ -94,6 +94,7 @@ type Status struct {
 	// ForgetfulMQTT is absent while there is no such client.
 	ForgetfulMQTT *ForgetfulMQTT `json:"forgetful_mqtt,omitempty"`
 	Backups       []Backup       `json:"backups,omitempty"` // on the primary
+	Archive       *Archive       `json:"archive,omitempty"`
 
 	// Register is how much of the authority's register the cluster has been told of. See [Followers].
 	Register config.RegisterMark `json:"register,omitzero"`
@@ -165,6 +166,8 @@ type Retention struct {
 	MinAgeMS int64 `json:"keep_at_least_ms,omitempty"`
 	MaxAgeMS int64 `json:"max_age_ms"`
 	MaxBytes int64 `json:"max_bytes"`
+	// Archive is the URL of the store to which unread records may move.
+	Archive string `json:"archive,omitempty"`
 }
 
 // Log describes the records that a replica holds.

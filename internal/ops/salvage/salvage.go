@@ -73,6 +73,8 @@ type Report struct {
 	WillsFile    string `json:"wills_file,omitempty"`
 	// Holes is set if entries were missing between Floor and Through.
 	Holes *Holes `json:"holes,omitempty"`
+	// Archive lists the stores that have its older records, which were not copied.
+	Archive []SharedArchive `json:"archive,omitempty"`
 
 	Began  uint64     `json:"-"` // the end of the skipped numbers
 	Shared wire.Place `json:"-"` // Through, with its view

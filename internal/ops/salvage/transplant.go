@@ -65,14 +65,14 @@ func graft(source *store.Store, found vsr.Recovered, target *store.Store, state 
 		found.Meta.Replicas = seam.Replicas // the survivor may be of an earlier lineup
 	}
 
-	stats, keep := state.Stats(), base+1
+	stats, keep, local, archive := state.Stats(), base+1, state.LocalFloor(), state.Archiving()
 	hole, above, err := lastHole(source, found.Checkpoint, state.Skips())
 	if err != nil {
 		return Report{}, err
 	}
-	if stats.Floor == 0 || stats.Floor < found.Checkpoint.Last {
-		if keep = hole + 1; stats.Floor > 0 { // until then a replica needs even the entries that have no numbers
-			keep = max(keep, source.Locate(stats.Floor+1))
+	if local == 0 || local < found.Checkpoint.Last {
+		if keep = hole + 1; local > 0 { // until then a replica needs even the entries that have no numbers
+			keep = max(keep, source.Locate(local+1))
 		}
 	}
 	if source != target {
@@ -91,7 +91,10 @@ func graft(source *store.Store, found vsr.Recovered, target *store.Store, state 
 		seam.Facts = append(slices.Clip(seam.Facts), known.NextEra(len(seam.Earlier)))
 	}
 	// A replica need not keep an entry that only skips numbers. Until its floor has moved, it needs every entry.
-	crosses := hole > 0 && (above.last > state.Spent() || stats.Floor == 0)
+	crosses := hole > 0 && (above.last > state.Spent() || local == 0)
+	if crosses && local > stats.Floor {
+		return Report{}, fmt.Errorf("%w; restore the cluster from its backup, or salvage another replica", ErrHoleAboveArchive)
+	}
 	if lineups := state.Lineups(); crosses && lineups.Branched() {
 		seam.settles = lineups.Next.Number
 	} else if lineups.Next.Splits && !lineups.Branched() && state.Splits().Map.Version() == seam.Map.Version() {
@@ -136,7 +139,8 @@ func graft(source *store.Store, found vsr.Recovered, target *store.Store, state 
 		EarlierThrough: seam.earlierThrough(skips, uint64(shared)), Began: uint64(skips[len(skips)-1].To),
 		Floor: uint64(stats.Floor), Through: uint64(shared), Last: uint64(found.Head.Last), Shared: state.Views().Place(shared),
 		Resumes: uint64(head.Last), Holes: holes, Damaged: found.Damaged || !found.Meta.Whole || holes != nil,
-		Retention: admin.Retention{MaxAgeMS: limits.MaxAge.Milliseconds(), MaxBytes: limits.MaxBytes, MinAgeMS: state.Shared().MinAge().Milliseconds()},
+		Retention: admin.Retention{MaxAgeMS: limits.MaxAge.Milliseconds(), MaxBytes: limits.MaxBytes, MinAgeMS: state.Shared().MinAge().Milliseconds(), Archive: state.Archiving().Store},
+		Archive:   sharedArchives(archive),
 		Topics:    stats.Topics, Consumers: stats.Consumers, Sessions: stats.Table.Sessions, wills: wills,
 		Revocations: len(seam.Revocations) - len(later), Postponed: later, inForce: state.Revocations().Settled(), Head: head, rolledBack: rolledBack,
 	}, target.SaveMeta(vsr.Meta{View: head.View, Keep: keep, Whole: true, Replicas: found.Meta.Replicas})
@@ -186,6 +190,9 @@ func (s Seam) leavesAtFork(state *broker.Broker, e *vsr.Entry) bool {
 	ofChild := e.View.Lineup() == lineups.Next.Number
 	return ofChild != (s.Map.Writer(s.Group, e.Last+1) == splits.Newborn(&lineups))
 }
+
+// ErrHoleAboveArchive refuses a salvage that could get past a hole only by copying all of the archive's records into the log.
+var ErrHoleAboveArchive = errors.New("the replica's log has a hole, and older unread records are in the archive")
 
 // errLogEnds stops copyLog's scan.
 var errLogEnds = errors.New("no later entry is wanted")

@@ -227,6 +227,10 @@ const (
 
 	ShortSteps Rule = 7 // ShortFrames also holds for the other steps of readers, and a short frame may name the commands that it differs from
 
+	// The archive.
+
+	Archive Rule = 7 // the state lists volumes in a backup's store, and replicas need no copy of the proved ones' entries
+
 	// Backups. These change what a backup stores, which release 0.6.0 must be able to read until the switch.
 
 	BackupSecret     Rule = 7 // a group logs a secret, under which an encrypted backup keeps its revocations

@@ -179,13 +179,13 @@ const (
 //
 //	| id 8 | result 1 | flags 1: caught up 1, full 2, elsewhere 4, released 8, onward 16, foreign 32, tail 64, extended 128 |
 //	| through 8 | floor 8 | head 8 | count 4 | records |
-//	| view 8 | accepted 8 | flags 1: earlier 1, sure 2, foretold 4 |, if it has a tail
+//	| view 8 | accepted 8 | flags 1: earlier 1, sure 2, foretold 4, archived 8 |, if it has a tail
 //
 // To build one in place, reserve DeliveryHeadSize bytes, add each record with
 // Record.AppendStamped, and call Seal.
 type Delivery struct {
 	ID     uint64
-	Result Result // OK, Truncated, Forbidden, Invalid, Fenced or RetryLater
+	Result Result // OK, Truncated, Forbidden, Invalid, Fenced, RetryLater or Damaged; from a replica also Unfetched
 	// CaughtUp says that Through is the end of the log, as the edge has proved
 	// it by a barrier. A replica never sets it.
 	CaughtUp bool
@@ -208,7 +208,7 @@ type Delivery struct {
 	Floor   Commit // records at or below this commit number may be gone
 	Head    Commit // the highest commit number that the sender knows of
 	Count   uint32
-	Data    []byte // the records; read them with Record.NextStamped
+	Data    []byte // the records; read them with Record.NextStamped. With Damaged or Unfetched, text that says why.
 
 	// The tail is there from format 5 on, for a client that understands it. View and Accepted make a Place of Through,
 	// of the commit number of any of the records, and with Foreign of Floor. With Truncated, that place skips the loss.
@@ -221,6 +221,8 @@ type Delivery struct {
 	Sure bool `format:"5"`
 	// Foretold comes with Released if this answer itself passes over nothing, and only a later one may.
 	Foretold bool `format:"5"`
+	// Archived says that what follows Through is in the archive. Only a replica sets it.
+	Archived bool `format:"7"`
 }
 
 // Place returns the place from which the reader goes on: after the answer, or after agreeing to a refusal.
@@ -260,7 +262,7 @@ func (m *Delivery) appendTail(b []byte) []byte {
 	if m.View == 0 {
 		return b
 	}
-	return append(appendPlace(b, Place{View: m.View, Accepted: m.Accepted}), Flag(m.Earlier, 1)|Flag(m.Sure, 2)|Flag(m.Foretold, 4))
+	return append(appendPlace(b, Place{View: m.View, Accepted: m.Accepted}), Flag(m.Earlier, 1)|Flag(m.Sure, 2)|Flag(m.Foretold, 4)|Flag(m.Archived, 8))
 }
 
 // Append appends the frame.
@@ -289,7 +291,7 @@ func (m *Delivery) Decode(body []byte) error {
 		m.Data = c.Bytes(c.Len() - DeliveryTailSize)
 		m.View, m.Accepted = c.place()
 		more := c.U8()
-		m.Earlier, m.Sure, m.Foretold = more&1 != 0, more&2 != 0, more&4 != 0
+		m.Earlier, m.Sure, m.Foretold, m.Archived = more&1 != 0, more&2 != 0, more&4 != 0, more&8 != 0
 	}
 	return c.Finish("delivery")
 }

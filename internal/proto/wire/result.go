@@ -25,6 +25,8 @@ const (
 	NotFound                         // no position has this name
 	Fenced                           // another reader has taken this share
 	Deferred                         // a full disk has not stored an advance that is Optional
+	Damaged                          // the next records are in the archive, and an object that has them is missing or damaged
+	Unfetched                        // a replica tells an edge that the next records are in the archive, and that it does not have them yet
 )
 
 var resultNames = [...]string{
@@ -32,6 +34,7 @@ var resultNames = [...]string{
 	Replayed: "replayed", AlreadyApplied: "already_applied", Conflict: "conflict", Stale: "stale",
 	Gap: "gap", SessionEnded: "session_ended", RetryLater: "retry_later", Invalid: "invalid",
 	Truncated: "truncated", Forbidden: "forbidden", NotFound: "not_found", Fenced: "fenced", Deferred: "deferred",
+	Damaged: "damaged", Unfetched: "unfetched",
 }
 
 // String returns the name that the HTTPS interface and the docs use.

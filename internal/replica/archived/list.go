@@ -20,7 +20,7 @@ import (
 const (
 	// MaxVolumeBytes is the log in one volume, unless that is much of a disk.
 	MaxVolumeBytes = 16 << 30
-	// MaxVolumes bounds a group's list, at about 10 MB of state.
+	// MaxVolumes bounds a group's list, at about 13 MB of state.
 	MaxVolumes = 1 << 16
 )
 
@@ -156,11 +156,11 @@ type Claim struct {
 	Last  vsr.Op `json:"last,omitempty"` // 0 stands for all later ones
 }
 
-// Claims returns those of the listed volumes on one store.
+// Claims returns those of the listed volumes on one store. Each is covered by volumes.
 func (l List) Claims(store string) (claims []Claim) {
 	for i := range l.volumes {
 		v := &l.volumes[i]
-		if n := len(claims); v.Store == store && n > 0 && claims[n-1].Group == v.Group {
+		if n := len(claims); v.Store == store && n > 0 && claims[n-1].Group == v.Group && claims[n-1].Last+1 == v.First {
 			claims[n-1].Last = v.Last
 		} else if v.Store == store {
 			claims = append(claims, Claim{v.Group, v.First, v.Last})

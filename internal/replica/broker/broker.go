@@ -20,6 +20,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/answer"
 	"corvale.example/harrowgate/internal/replica/apply"
+	"corvale.example/harrowgate/internal/replica/archived"
 	"corvale.example/harrowgate/internal/replica/dates"
 	"corvale.example/harrowgate/internal/replica/directory"
 	"corvale.example/harrowgate/internal/replica/fates"
@@ -78,6 +79,7 @@ type state struct {
 	pruning     pruning
 	anchors     anchors
 	fates       fates.Table
+	archive     archived.List
 	fleetSteps  int // recipients that the running entry has stored, handed over or confirmed; 0 between entries
 }
 
@@ -169,6 +171,7 @@ func (b *Broker) Apply(e vsr.Entry, parts []Part) {
 	b.finishSplit()
 	b.reviewFates(elapsed, empty)
 	b.topicLog.Retain(e.Size(), empty)
+	b.followFloor()
 	b.entry.Fold(uint64(b.entry.Commit+wire.Commit(b.entry.Time)), uint64(b.Floor()))
 
 	b.mu.Lock()
@@ -193,7 +196,7 @@ func (b *Broker) command(part *Part) {
 	case kind >= wire.KindSubmit && kind <= wire.KindPosition && b.revocations.SenderMayBeRevoked():
 		b.putOff(out)
 	case kind == wire.KindSubmit && w.WellFormed:
-		b.writers.sample(b.entry, b.topicLog.RetainedBytes(), b.Floor())
+		b.writers.sample(b.entry, b)
 		b.anchors.note(b.entry)
 		b.submit(out)
 	case kind == wire.KindClose:
@@ -236,6 +239,7 @@ func (b *Broker) publish() {
 	*v, b.visible.dates = b.topicLog.View(), b.dates.Calendar()
 	v.Op, v.Commit, v.Ownership = b.entry.Op, b.entry.Commit, b.splits.Ownership
 	v.Skips, v.Views, v.Trail = b.lineage.Skips(), b.lineage.Views(), b.trail.Trail
+	v.Local = b.archive.Local()
 }
 
 // Applied returns the last entry applied and the highest commit number used.

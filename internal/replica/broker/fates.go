@@ -42,7 +42,7 @@ func (b *Broker) fleetRequest(out *[]byte) {
 	case b.revocations.SenderMayBeRevoked():
 		result = wire.RetryLater
 	case call.Op == wire.FleetSend:
-		b.writers.sample(b.entry, b.topicLog.RetainedBytes(), b.Floor())
+		b.writers.sample(b.entry, b)
 		result, reason = b.fates.Send(call, max(leastFleetBytes, b.limits.Current().KeepBytes/4), func() string { return b.storePart(&call.Part) })
 	case call.Op == wire.FleetCancel:
 		result, reason = b.fates.Cancel(call)

@@ -27,6 +27,7 @@ func IsRemedy(commands []byte) bool {
 			if len(cmd.Body) == 0 || Fields(cmd.Body[0])&(FieldMaxAge|FieldMaxBytes) == 0 {
 				return false
 			}
+		case kindOffer: // it must precede the proof that lets the log go
 		case kindAudit: // it follows every operator's change
 		case kindAdoptFact: // it comes together with revocations, and with changes to the retention
 		case kindDecide:
@@ -43,5 +44,5 @@ func IsRemedy(commands []byte) bool {
 // isRemedyChange reports whether a change to the directory sets the retention, or is a revocation.
 func isRemedyChange(c directory.Change) bool {
 	sameKey := func(retention directory.Change) bool { return retention.Key == c.Key }
-	return c.Verb == directory.Retire || c.Key == minAgeKey || slices.ContainsFunc(LimitChanges(Limits{}, FieldMaxAge|FieldMaxBytes), sameKey)
+	return c.Verb == directory.Retire || c.Key == minAgeKey || c.Key == archiveKey || slices.ContainsFunc(LimitChanges(Limits{}, FieldMaxAge|FieldMaxBytes), sameKey)
 }

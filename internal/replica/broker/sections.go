@@ -56,6 +56,8 @@ var sections = []section{
 	presenceSection,
 	retainedSection,
 	bindingsSection,
+	archiveSection,
+	sectionOf(topicLogOf, topiclog.ListingSection),
 }
 
 func (b *Broker) captureSections() (images []checkpoint.Image) {

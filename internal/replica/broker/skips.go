@@ -18,13 +18,15 @@ func AppendBranch(dst []byte, first, root wire.Commit) []byte {
 // Skips returns the commit numbers that the log has passed over.
 func (b *Broker) Skips() wire.Skips { return b.lineage.Skips() }
 
-// Spent returns the floor, or the end of a skip that follows it at once. The log may begin with the entry
+// Spent returns the local floor, or the end of a skip that follows it at once. The log may begin with the entry
 // after that skip, and then has no entry for the number after the floor.
-func (b *Broker) Spent() wire.Commit {
-	if b.Floor() == 0 {
+func (b *Broker) Spent() wire.Commit { return b.beyondSkip(b.LocalFloor()) }
+
+func (b *Broker) beyondSkip(floor wire.Commit) wire.Commit {
+	if floor == 0 {
 		return 0
 	}
-	return b.lineage.Skips().Next(b.Floor()) - 1
+	return b.lineage.Skips().Next(floor) - 1
 }
 
 // Foreign returns the last commit number of another history that a command has brought

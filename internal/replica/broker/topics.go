@@ -16,6 +16,8 @@ type topicsHost struct{ b *Broker }
 
 func (h topicsHost) DiskFull() bool              { return h.b.table.Frozen() }
 func (h topicsHost) MinAge() time.Duration       { return h.b.Shared().MinAge() }
+func (h topicsHost) Archives() bool              { return h.b.Archiving().Store != "" }
+func (h topicsHost) LocalFloor() wire.Commit     { return h.b.LocalFloor() }
 func (h topicsHost) Ownership() wire.Ownership   { return h.b.splits.Ownership }
 func (h topicsHost) KeepsLogForSplit() bool      { return h.b.lineups.Branched() }
 func (h topicsHost) Credentials() int            { return max(h.b.table.Remembered(), h.b.table.Len()) }

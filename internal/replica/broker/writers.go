@@ -15,7 +15,7 @@ import (
 // of one byte in every so many. Counting for each credential would cost every
 // write a lookup, and only those that hold a large share are ever asked for.
 type writers struct {
-	samples []Sample // above the floor, oldest first; elements never change
+	samples []Sample // above the local floor, oldest first; elements never change
 	due     int64    // the bytes that are left before the next sample
 }
 
@@ -27,14 +27,14 @@ type Sample struct {
 	commit   wire.Commit
 }
 
-// Samples lie a 512th of the retained log apart on average, and at least 4 KiB.
+// Samples lie a 512th of the disks' log apart on average, and at least 4 KiB.
 const (
 	samplesPerLog   = 512
 	leastSampleStep = 4 << 10
 )
 
 // sample counts the command that is running.
-func (w *writers) sample(entry *apply.Entry, retained uint64, floor wire.Commit) {
+func (w *writers) sample(entry *apply.Entry, b *Broker) {
 	cmd := &entry.Command
 	if !entry.Format.Has(rule.WriterSamples) {
 		return
@@ -43,14 +43,14 @@ func (w *writers) sample(entry *apply.Entry, retained uint64, floor wire.Commit)
 	if w.due >= 0 {
 		return
 	}
-	step := max(leastSampleStep, int64(retained/samplesPerLog))
+	step := max(leastSampleStep, int64(b.topicLog.LocalBytes()/samplesPerLog))
 	sample := Sample{Name: string(cmd.Name), Priority: cmd.Priority, commit: entry.At}
 	// Uneven steps keep gateways that write in a fixed order from being always hit, or always missed.
 	for random := uint64(entry.At); w.due < 0; sample.Bytes += step {
 		random = flat.Mix(random, entry.Digest)
 		w.due += step/2 + int64(random%uint64(step))
 	}
-	w.samples = append(w.after(floor), sample)
+	w.samples = append(w.after(b.LocalFloor()), sample)
 }
 
 func (w *writers) after(commit wire.Commit) []Sample {
@@ -59,7 +59,9 @@ func (w *writers) after(commit wire.Commit) []Sample {
 
 // Unreleased returns the samples of the log from the oldest record that holds it.
 // Any goroutine may read them.
-func (b *Broker) Unreleased() []Sample { return b.writers.after(b.topicLog.HeldFrom()) }
+func (b *Broker) Unreleased() []Sample {
+	return b.writers.after(max(b.topicLog.HeldFrom(), b.LocalFloor()))
+}
 
 // The section is: | due | samples (commit, bytes, priority, name) |
 var writersSection = section{

@@ -7,13 +7,16 @@ type Fleet struct {
 	Gateways   int
 	Groups     int           // among which they are divided
 	WriteEvery time.Duration // the average time between one gateway's writes
+	Unread     time.Duration // for which a reader may be away; an hour
 }
 
 // What an estimate assumes of a fleet.
 const (
 	PayloadBytes = 200
 	PeakFactor   = 5 // the highest rate of writes, as a multiple of the average
-	topicsEach   = 2 // one for its readings and one for its commands
+	// mostDiskHours of unread records lie on the replicas' disks. A longer time takes an archive.
+	mostDiskHours = 12
+	topicsEach    = 2 // one for its readings and one for its commands
 )
 
 // What machines of MachineCores have carried for ten million gateways, with a site lost: see docs/reference/settings.md.
@@ -46,9 +49,12 @@ type Needs struct {
 	Groups          int   `json:"groups"`
 	EdgeMachines    int   `json:"edge_machines"`
 	ReplicaMemory   int64 `json:"replica_memory_bytes"`
-	// ReplicaDisk holds the checkpoints and an hour of unread records. Each further hour takes DiskPerHour.
+	// ReplicaDisk holds the checkpoints and DiskHours of unread records. Each further hour takes DiskPerHour.
 	ReplicaDisk int64 `json:"replica_disk_bytes"`
 	DiskPerHour int64 `json:"disk_bytes_per_hour"`
+	DiskHours   int64 `json:"disk_hours"`
+	// Store is the size of the archive, if there must be one. It allows for the index, and for no compression.
+	Store int64 `json:"store_bytes,omitempty"`
 }
 
 // Needs estimates what the fleet needs. A replica's memory and disk are for f.Groups, or if that is 0 for the groups that are needed.
@@ -68,6 +74,10 @@ func (f Fleet) Needs() Needs {
 	n.ReplicaMemory = max(2, divide(2*tables+reservedBytes, gib)) * gib
 	budgetFor := func(bytes int64) int64 { return bytes * 5 / 4 } // writes are refused from four fifths
 	n.DiskPerHour = budgetFor(divide(rate*3600*logBytesPerWrite, int64(f.Groups)))
-	n.ReplicaDisk = divide(n.DiskPerHour+budgetFor(3*checkpointBytes*int64(f.Gateways)), gib) * gib
+	hours := max(1, divide(int64(f.Unread), int64(time.Hour)))
+	if n.DiskHours = min(hours, mostDiskHours); hours > mostDiskHours {
+		n.Store = int64(min(float64(rate)*3600*logBytesPerWrite*float64(hours)*1.03, 1<<62))
+	}
+	n.ReplicaDisk = divide(n.DiskHours*n.DiskPerHour+budgetFor(3*checkpointBytes*int64(f.Gateways)), gib) * gib
 	return n
 }

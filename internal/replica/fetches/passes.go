@@ -12,7 +12,7 @@ import (
 )
 
 // A pass goes over a stretch of the log once, for all the reads that lie in it.
-// Reads are of four classes, each with passes of its own, so that none at the
+// Reads are of five classes, each with passes of its own, so that none at the
 // end of the log waits for one that is behind.
 type class int
 
@@ -21,15 +21,16 @@ const (
 	lateFeeds              // edges that have fallen behind it; every listener waits for these, so no allowance holds them back
 	near                   // other reads that are about as near
 	far
+	archive // see archive.go
 	classes
 )
 
 // maxPasses is how many passes of each class run at once.
-var maxPasses = [classes]int{feeds: 1, lateFeeds: 2, near: 1, far: 3}
+var maxPasses = [classes]int{feeds: 1, lateFeeds: 2, near: 1, far: 3, archive: 4}
 
 // SpawnedJobs is the most jobs that a Scheduler has with Host.Spawn at a time. A
 // host that runs them all at once keeps the classes of reads apart.
-const SpawnedJobs = 7 + maxLoading + 3
+const SpawnedJobs = 11 + maxLoading + 3
 
 // A read is near if nearHops reads of the log, each of four full entries, would
 // take it to the end. The store has that much in memory.
@@ -52,6 +53,10 @@ func (s *Scheduler) isNear(r *read) bool {
 }
 
 func (s *Scheduler) queueRead(r *read) {
+	if s.inArchive(r) {
+		s.ready[archive] = append(s.ready[archive], r)
+		return
+	}
 	class := far
 	switch isNear := s.isNear(r); {
 	case isNear && r.kind == wire.TypeTail:
@@ -92,7 +97,8 @@ func (s *Scheduler) goesBefore(now time.Duration, a, b *read) bool {
 
 func (s *Scheduler) startPasses() {
 	s.shedFarReads()
-	for class := range classes {
+	s.shedArchiveReads(s.host.Now())
+	for class := range archive {
 		for len(s.ready[class]) > 0 && s.running[class] < maxPasses[class] && (class != far || s.config.Allowance.Affords()) {
 			batch, c := s.ready[class], &convoy{}
 			switch class {
@@ -108,6 +114,9 @@ func (s *Scheduler) startPasses() {
 			}
 			s.pass(class, batch, c)
 		}
+	}
+	for len(s.ready[archive]) > 0 && s.running[archive] < maxPasses[archive] && s.config.Allowance.Affords() {
+		s.passArchive()
 	}
 }
 
@@ -197,8 +206,8 @@ func (s *scanner) serveTogether(batch []*read) {
 func (s *Scheduler) takeScanner() *scanner {
 	last := len(s.scanners) - 1
 	if last < 0 {
-		scan := &scanner{ahead: &s.ahead}
-		scan.reader = logread.New(s.config.NewDecoder(), scan, s.index)
+		scan := &scanner{ahead: &s.ahead, decoder: s.config.NewDecoder()}
+		scan.reader = logread.New(scan.decoder, scan, s.index)
 		scan.reader.UseCache(s.shares)
 		return scan
 	}

@@ -134,6 +134,7 @@ func (s *Scheduler) Tick() {
 	s.advanceIndex()
 	s.ahead.expire(s.host.Now())
 	s.shares.Expire(s.host.Now())
+	s.watchParked()
 	waiting := s.waiting
 	s.waiting = waiting[:0] // advanceRead puts back at most the read that it is given
 	for _, r := range waiting {
@@ -157,11 +158,7 @@ func (s *Scheduler) advanceRead(r *read) {
 	}
 }
 
-func (s *Scheduler) refuse(r *read) {
-	r.Answer = wire.Delivery{ID: r.ID, Result: wire.RetryLater, Through: r.After}
-	r.Frame = r.Answer.Append(nil)
-	s.finishRead(r)
-}
+func (s *Scheduler) refuse(r *read) { s.refuseFor(r, wire.RetryLater, "") }
 
 // passed decides what becomes of a read after a pass.
 func (s *Scheduler) passed(r *read) {

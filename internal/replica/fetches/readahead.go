@@ -117,7 +117,8 @@ func (s *Scheduler) prefetch(op vsr.Op, chunks int) {
 // A scanner serves one read at a time. It is its reader's log, and notes how
 // that reader moves through it.
 type scanner struct {
-	reader *logread.Reader
+	reader  *logread.Reader
+	decoder logread.Decoder
 
 	ahead *readAhead
 	next  vsr.Op // after the last entry read

@@ -11,6 +11,8 @@ import (
 
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/archived"
+	"corvale.example/harrowgate/internal/replica/coldlog"
 	"corvale.example/harrowgate/internal/replica/logread"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -49,6 +51,7 @@ type Config struct {
 	// Foreign is told of a position that a reader gave, and that this log has skipped.
 	Foreign   func(wire.Commit)
 	Allowance Allowance
+	Archive   *coldlog.Cache
 }
 
 // An Allowance paces the passes over old parts of the log, so that they yield to commits.
@@ -62,6 +65,7 @@ type Allowance interface {
 type Applied struct {
 	Op            vsr.Op
 	Commit, Floor wire.Commit
+	Archive       archived.List
 }
 
 // A Scheduler serves the reads of one replica.
@@ -72,7 +76,8 @@ type Scheduler struct {
 	applied Applied
 	asked   time.Duration // when a read last began
 
-	waiting     []*read // for the log
+	waiting     []*read   // for the log
+	parked      []*parked // for the store
 	ready       [classes][]*read
 	running     [classes]int
 	convoys     []*convoy
@@ -110,7 +115,7 @@ func (s *Scheduler) Stats() Stats {
 	s.ahead.mu.Lock()
 	defer s.ahead.mu.Unlock()
 	return Stats{
-		FarPasses: s.running[far] + min(len(s.ready[far]), maxPasses[far]),
+		FarPasses: s.running[far] + min(len(s.ready[far]), maxPasses[far]) + s.running[archive],
 		Chunks:    len(s.ahead.chunks), IndexBytes: s.index.FileBytes(), IndexNext: s.next,
 	}
 }

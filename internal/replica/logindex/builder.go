@@ -59,7 +59,7 @@ func (b *Builder) Step() (more bool) {
 		b.load()
 	}
 	view := b.decoder.View()
-	retained := b.log.Locate(view.Skips.Next(view.Floor))
+	retained := b.log.Locate(view.Skips.Next(max(view.Floor, view.Local)))
 	b.index.far.release(retained)
 	for _, r := range b.index.list() {
 		if r.until <= retained || r.damaged.Load() {

@@ -19,6 +19,9 @@ import (
 type Ledger interface {
 	// Account judges a read of a view of the log.
 	Account(read *wire.Fetch, v *View) Account
+	// Extent says where a prefix's records through View.Local lie: those that have been released
+	// through one commit number, and the others from a second through a third.
+	Extent(prefix []byte) (released, oldest, newest wire.Commit)
 	// Released returns the commit number through which a topic's records are released.
 	Released(topic []byte) wire.Commit
 	// Topics lists those of a prefix that may have kept records, or returns nil

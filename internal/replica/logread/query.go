@@ -68,6 +68,8 @@ func (q *Query) begin(v *View) {
 	case q.done:
 	case v.Ledger != nil && q.Set == nil && (q.After <= v.Gone || q.After < q.discarded):
 		q.judge(v)
+	case q.Set != nil && q.After < v.Local: // no feed waits for the store. Its edge begins another, and its readers ask for the rest themselves.
+		q.refuse(wire.Truncated)
 	case q.After != 0 && q.After < v.Released: // 0 stands for the oldest record that is retained
 		q.refuse(wire.Truncated)
 	}
@@ -103,7 +105,7 @@ func (q *Query) seal(v *View) {
 		a.View = q.View // this replica cannot vouch for a number that it has yet to reach
 	}
 	a.Onward = a.Onward && a.Through < max(v.Floor, q.discarded)
-	a.Foretold = a.Foretold && a.Released
+	a.Foretold, a.Archived = a.Foretold && a.Released, a.Through < v.Local
 	size := len(q.Frame)
 	q.Frame = a.Seal(q.Frame)
 	a.Data = q.Frame[wire.DeliveryHeadSize:size]

@@ -41,6 +41,11 @@ func New(decoder Decoder, log Log, index Index) *Reader {
 	return r
 }
 
+// Use gives the reader another log and index, between two calls.
+func (r *Reader) Use(log Log, index Index) {
+	r.index, r.viewport.log, r.viewport.index = index, log, index
+}
+
 // UseCache has the reader use a cache whenever it serves the query of a share by itself.
 func (r *Reader) UseCache(cache *ShareCache) { r.share.cache = cache }
 
@@ -65,6 +70,9 @@ func (r *Reader) Serve(queries ...*Query) (err error) {
 	}
 	err = cmp.Or(r.serveKept(queries), err)
 	for _, q := range queries {
+		if !q.done {
+			q.passQuiet(&r.view)
+		}
 		if !q.done && q.Since > 0 && q.Answer.Count == 0 {
 			if failed := r.seek(q); failed != nil {
 				q.refuse(wire.RetryLater)
@@ -200,7 +208,9 @@ func (r *Reader) scan() error {
 		}
 		if next >= stretch.Until {
 			stretch = r.index.Find(next, r.sought)
-			r.viewport.cost += stretch.Cost
+			if r.viewport.cost += stretch.Cost; stretch.Err != nil {
+				return stretch.Err
+			}
 		}
 		if stretch.Sparse {
 			i, _ := slices.BinarySearch(stretch.Ops, next)

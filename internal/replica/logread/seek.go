@@ -14,6 +14,9 @@ func (r *Reader) judgeUntimed(q *Query) error {
 	if q.takesUntimed = false; q.done || q.Since <= 0 || tooOld(v.Dated) || slices.ContainsFunc(v.Parcels, func(p Parcel) bool { return tooOld(p.Time) }) {
 		return nil
 	}
+	if archive, known := r.viewport.log.(Archive); known && tooOld(archive.Early()) {
+		return nil
+	}
 	timed := Query{Fetch: wire.Fetch{Since: 1}, Answer: wire.Delivery{Through: max(q.Answer.Through, v.Floor)}}
 	if err := r.bisect(&timed, v.Commit); err != nil {
 		return err
@@ -40,6 +43,9 @@ func (r *Reader) seek(q *Query) error {
 // It stops a little early, since take checks each record.
 func (r *Reader) bisect(q *Query, end wire.Commit) error {
 	a := &q.Answer
+	if past, err := r.seekArchive(q, end); !past || err != nil {
+		return err
+	}
 	// Every record through a.Through is too old, and none after high is. Most
 	// queries have been this way before, so the first look is at the start.
 	for high, look := end, a.Through+1; a.Through < high; look = a.Through + 1 + (high-a.Through)/2 {
@@ -48,12 +54,18 @@ func (r *Reader) bisect(q *Query, end wire.Commit) error {
 			return err
 		}
 		if old {
-			a.Through, a.Released, a.Sure = min(last, end), a.Released && q.Since <= r.view.Peak, false
+			q.passOld(min(last, end), &r.view)
 		} else {
 			high = max(first, 1) - 1
 		}
 	}
 	return nil
+}
+
+// passOld raises the position over entries that are too old.
+func (q *Query) passOld(through wire.Commit, v *View) {
+	a := &q.Answer
+	a.Through, a.Released, a.Sure = through, a.Released && q.Since <= v.Peak, false
 }
 
 // ageAt looks at the first entry that has a time, from the one with commit

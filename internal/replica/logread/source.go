@@ -22,6 +22,7 @@ type View struct {
 	Op     vsr.Op
 	Commit wire.Commit
 	Floor  wire.Commit // entries at or below this commit number may be gone
+	Local  wire.Commit // those at or below this one are in the archive, and the disk may lack them; 0 if there is none
 	// Released is the highest record at or below the floor.
 	Released wire.Commit
 	// Skips lists the numbers that the log has passed over.
@@ -87,4 +88,5 @@ type Stretch struct {
 	Ops    []vsr.Op
 	Last   wire.Commit // if Sparse: the last commit number before entry Until
 	Cost   int         // of finding out, as bytes of log that take as long to examine
+	Err    error       // set if it cannot say yet, and reading the entries would cost far more than waiting
 }

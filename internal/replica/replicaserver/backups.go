@@ -81,6 +81,9 @@ func (b backend) Pulse(ctx context.Context, q admin.PulseQuery) (p admin.Pulse, 
 	if known.Get(secretKey).Value == "" && p.Format.Has(rule.BackupSecret) && !full { // the next query tries again
 		_ = b.commitSoon(ctx, broker.AppendAdopt(nil, []directory.Fact{{Key: secretKey, Value: rand.Text(), Stamp: 1}}, nil))
 	}
+	if q.Offer != nil {
+		p.Offered = b.takeOffer(ctx, q.Offer)
+	}
 	if q.Mark && !full {
 		if err := b.commitSoon(ctx, broker.AppendConfigure(nil, broker.Limits{}, 0)); errors.Is(err, admin.ErrNotPrimary) {
 			return p, err
@@ -91,6 +94,7 @@ func (b backend) Pulse(ctx context.Context, q admin.PulseQuery) (p admin.Pulse, 
 	}
 	b.enter(func() {
 		b.node.HearFromBackup(q.Copied)
+		p.Archives = b.node.ArchiveNeeds() // of a state that is no later than the pulse's
 		err = b.check(admin.Change{})
 	})
 	if err != nil {

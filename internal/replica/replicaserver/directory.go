@@ -33,8 +33,11 @@ func (b backend) directoryCommands(change admin.Change) (commands []byte, count 
 		if least := change.Configure.MinAgeMS; least != nil {
 			changes = append(changes, broker.MinAgeChange(time.Duration(*least)*time.Millisecond))
 		}
+		if url := change.Configure.Archive; url != nil {
+			changes = append(changes, broker.ArchiveChange(*url))
+		}
 		return broker.AppendDecide(nil, changes), 1, nil
-	case change.Configure != nil && change.Configure.MinAgeMS != nil:
+	case change.Configure != nil && (change.Configure.MinAgeMS != nil || change.Configure.Archive != nil):
 		return nil, 0, fmt.Errorf("%w: only group 0 decides how long records are kept", admin.ErrInvalid)
 	case d == nil:
 		return nil, 0, nil

@@ -78,6 +78,7 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 	describeHistory(&s, &node, viewTable)
 	b.describeLineups(&s)
 	b.describeBackups(&s)
+	b.describeArchive(&s)
 	s.Margin = &node.Health.Margin
 	if short := node.Health.Shortage; short != nil {
 		s.Shortage = &admin.Shortage{Of: short.Of, SinceMS: short.Since.Milliseconds(), WaitMS: short.Wait.Milliseconds()}

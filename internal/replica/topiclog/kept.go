@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"time"
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -103,6 +104,7 @@ type Keeping struct {
 
 	log   retention
 	bytes uint64
+	time  time.Duration
 }
 
 // Keeping returns the state that governs keeping, in a few nanoseconds.
@@ -114,7 +116,7 @@ func (st *State) Keeping() Keeping {
 	return Keeping{
 		Through: k.through, Swept: st.release.ledger.swept, Parcels: k.parcels, Bytes: k.bytes, Oldest: k.oldest, Releases: k.releases,
 		Unspared: st.release.sparing.from, Spared: st.release.sparing.done,
-		log: st.retention, bytes: st.entry.Bytes,
+		log: st.retention, bytes: st.entry.Bytes, time: st.entry.Time,
 	}
 }
 
@@ -124,6 +126,12 @@ func (k *Keeping) NeededFrom() wire.Commit { return min(k.Through, k.Oldest-1) }
 // Behind returns about how many bytes of retained log follow a commit number.
 func (k *Keeping) Behind(commit wire.Commit) int64 {
 	return int64(k.bytes - k.log.before(commit).bytes)
+}
+
+// TimeFor returns how long the log would take to grow by so many bytes, at the rate that it has had since a commit number.
+func (k *Keeping) TimeFor(bytes int64, since wire.Commit) time.Duration {
+	from := k.log.before(since)
+	return time.Duration(min(float64(bytes)*float64(k.time-from.time)/float64(max(1, k.bytes-from.bytes)), float64(math.MaxInt64/2)))
 }
 
 // Reaching returns a commit number that at least so many bytes of log follow,

@@ -32,6 +32,7 @@ type release struct {
 	kept   kept
 
 	sparing sparing
+	listing listing
 }
 
 // The marks below the floor lie no further apart than a pastShare of their age.
@@ -55,6 +56,7 @@ func (st *State) releaseTopics(n, mostNew int) {
 	if s.visited == 0 {
 		s.current = sweepResult{through: st.entry.Commit}
 		st.beginPass()
+		st.beginListing()
 	}
 	now := st.moment(st.entry.Commit) + 1
 	var buffer [updateBatch]flat.Ref
@@ -77,6 +79,7 @@ func (st *State) releaseTopics(n, mostNew int) {
 		s.done, s.visited = s.current, 0
 		r.ledger.passed(r.bound.commit)
 		r.sparing.done = r.cut.commit
+		r.listing.done = r.listing.current
 		r.gaps.ease(st.entry.Time)
 		st.forgetDiscards()
 		r.kept.through = max(r.kept.through, min(s.done.through, r.bound.commit))
@@ -91,7 +94,7 @@ func (st *State) releaseTopics(n, mostNew int) {
 
 // concernsSweep reports whether a visit to a topic could release a record, find an older unread one, or retire a position.
 func (st *State) concernsSweep(t *topic) bool {
-	return !t.empty() && (t.first <= max(st.release.bound.commit, st.retention.sweep.current.through) || st.consumers.sharedMQTT > 0)
+	return !t.empty() && (t.first <= max(st.release.listsThrough(), st.retention.sweep.current.through) || st.consumers.sharedMQTT > 0)
 }
 
 // beginPass sets the bound and the cut of a new pass. Neither ever falls.
@@ -131,7 +134,7 @@ func (st *State) releaseTopic(ref flat.Ref, now wire.Commit) (unread wire.Commit
 	r, t := &st.release, *st.topics.pool.At(ref)
 	st.retireStale(st.topics.name(ref), min(t.last, r.bound.commit))
 	read := st.readThrough(st.topics.name(ref))
-	if t.first <= r.bound.commit {
+	if t.first <= r.listsThrough() {
 		e, _ := r.ledger.topic(ref)
 		if through := max(min(read, r.bound.commit), st.cutOf(st.topics.name(ref), t.first)); through >= t.first {
 			gap := r.gaps.around(ref, through)

@@ -31,7 +31,7 @@ type mark struct {
 // Position 0 stands for the oldest record that is retained.
 func (m *mark) truncates(after wire.Commit) bool { return after != 0 && after < m.lastRecord }
 
-// Marks lie a 256th of the retained log apart, in bytes or in time, so that
+// Marks lie a 256th of the disks' log apart, in bytes or in time, so that
 // their number grows only with the logarithm of its size.
 const (
 	marksPerLog  = 256
@@ -75,10 +75,10 @@ const (
 // Retain ends an entry: it leaves a mark if one is due and raises the floor.
 func (st *State) Retain(size int, empty bool) {
 	r := &st.retention
-	last := r.before(st.entry.Commit)
+	last, local := r.before(st.entry.Commit), st.localFloor()
 	if st.entry.Commit > last.commit &&
-		(st.entry.Bytes-last.bytes >= max(minMarkBytes, st.RetainedBytes()/marksPerLog) ||
-			st.entry.Time-last.time >= max(minMarkTime, (st.entry.Time-r.floor.time)/marksPerLog)) {
+		(st.entry.Bytes-last.bytes >= max(minMarkBytes, (st.entry.Bytes-local.bytes)/marksPerLog) ||
+			st.entry.Time-last.time >= max(minMarkTime, (st.entry.Time-local.time)/marksPerLog)) {
 		r.marks = append(r.marks, mark{st.entry.Commit, st.entry.LastRecord, st.entry.Bytes, st.entry.Time})
 	}
 	share := func(every time.Duration) int { return int(min(sweepMost, sweepLeast+st.entry.Elapsed/every)) }

@@ -31,6 +31,10 @@ type Host interface {
 	DiskFull() bool
 	// MinAge returns how old a record must be before it is released for having been read.
 	MinAge() time.Duration
+	// Archives reports whether the group has an archive that takes more of its log.
+	Archives() bool
+	// LocalFloor returns the commit number at or below which a replica's disk need have no entry.
+	LocalFloor() wire.Commit
 	// Ownership returns the group's place in the map of groups.
 	Ownership() wire.Ownership
 	// KeepsLogForSplit reports whether a split's child may yet need to copy the log.

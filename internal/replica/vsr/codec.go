@@ -199,6 +199,7 @@ func (m *Beat) fields(c *codec) {
 		for i := 0; m.Complaining && i < len(m.Recalled); i++ {
 			number(c, &m.Recalled[i])
 		}
+		number(c, &m.Note.Vouches)
 	}
 }
 

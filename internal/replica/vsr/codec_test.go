@@ -52,7 +52,7 @@ func newerSamples() []Message {
 func samplesOf7() []Message {
 	excusing := Seal(Header{View: 2, Op: 3, Kind: KindRoster, Format: 7, Fenced: true, Excused: 0b10010}, make([]byte, HeaderSize))
 	return []Message{
-		&Beat{Boot: 1, Probes: true, Doubts: 5}, &Beat{Boot: 1, Unhindered: true}, &Probe{Padding: []byte{0, 0}},
+		&Beat{Boot: 1, Probes: true, Doubts: 5}, &Beat{Boot: 1, Unhindered: true, Note: Note{Vouches: 9}}, &Probe{Padding: []byte{0, 0}},
 		&Beat{Boot: 1, Complaining: true, Excused: 6, Recalled: Recalls{2, 3, 4, 5, 6}},
 		&Invite{View: 9, Cold: true, Boots: [MaxReplicas]uint64{2, 3, 4}, Fenced: true, ExcusedIn: 8},
 		&Prepare{View: 2, Entries: []Entry{excusing}},

@@ -46,6 +46,8 @@ type Note struct {
 	LinkQueue time.Duration
 	// Applying is for how much of each second the sender has lately been applying entries. It is sent from version 5 on.
 	Applying time.Duration
+	// Vouches is a hash of the name of the archive's next volume, once the sender has read its head from the store. It is sent from version 7 on.
+	Vouches uint64
 }
 
 // A Sight is what a replica knows of another, or of itself.

@@ -24,6 +24,10 @@ var unitBugs = map[bug][]string{
 	{"orders: a checkpoint sees later stages", fatesTable, "if p.epoch != t.epoch {", "if false {"}: {
 		"./internal/replica/fates", "-run", "TestASnapshotDoesNotChange",
 	},
+	{"archive: a hold keeps nothing", "internal/backup/catalog/claims.go", "k.claims = append(k.claims, h.Claims...)", "_ = h"}: unitTest(
+		"backup", "TestKeepNeverDeletesWhatAStateNeeds"),
+	{"archive: the entries above the local floor come from the store", coldLog, "local: list.Local()", "local: 1 << 62"}: unitTest(
+		"replica/coldlog", "TestWhatTheLastVolumeHas"),
 	{"growth: a plan overrules the operator", "internal/replica/limits/table.go", "if g.Fixed {\n", "if false {\n"}: {
 		"./internal/replica/broker", "-run", "TestALimitThatAnOperatorSetStaysUntilItIsFreed",
 	},

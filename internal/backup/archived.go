@@ -1,0 +1,85 @@
+package backup
+
+import (
+	"context"
+	"iter"
+	"slices"
+
+	"corvale.example/harrowgate/internal/archive/volume"
+	"corvale.example/harrowgate/internal/backup/bucket"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/archived"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// An archivedLog is a chain from one op on, and before that the proved volumes of one of its states. It is a logread.Log for reading parcels.
+type archivedLog struct {
+	chainLog
+	from    vsr.Op
+	volumes []archived.Volume
+}
+
+// open looks for a volume in this backup first, since that may have been copied or mounted elsewhere. It may also be another cluster's.
+func (l archivedLog) open(ctx context.Context, v *archived.Volume) (volume.Reader, error) {
+	r, err := volume.Open(&storeSource{ctx: ctx, archive: l.archive}, &v.Label)
+	if !volume.IsDamage(err) || v.Store == l.archive.Store.String() {
+		return r, err
+	}
+	store, err := bucket.Open(v.Store)
+	if err != nil {
+		return r, err
+	}
+	return volume.Open(&storeSource{ctx: ctx, archive: l.archive, store: store}, &v.Label)
+}
+
+func (l archivedLog) Read(op vsr.Op, maxBytes int) ([]vsr.Entry, error) {
+	at := archived.Search(l.volumes, op)
+	if op >= l.from || at == len(l.volumes) {
+		return l.chainLog.Read(op, maxBytes)
+	}
+	r, err := l.open(l.ctx, &l.volumes[at])
+	var rows []volume.Row
+	var entries []vsr.Entry
+	if err == nil {
+		rows, err = r.RowsFrom(op)
+	}
+	if err == nil {
+		entries, err = r.Entries(rows[0])
+	}
+	return slices.DeleteFunc(entries, func(e vsr.Entry) bool { return e.Op < op }), err
+}
+
+// entriesAfter gives all from about the first that has a number above one, which is not below the state's floor.
+func (l archivedLog) entriesAfter(floor wire.Commit) iter.Seq2[[]vsr.Entry, error] {
+	return ahead(l.ctx, func(yield func(entriesJob) bool) {
+		for i := range l.volumes {
+			if v := &l.volumes[i]; v.First < l.from && v.Commit > floor && !l.volumeJobs(v, floor, yield) {
+				return
+			}
+		}
+		l.archive.pieces(l.ctx, l.chain, l.from, l.chain.Head)(yield)
+	})
+}
+
+// volumeJobs gives those that read one volume, and reports whether more are wanted.
+func (l archivedLog) volumeJobs(v *archived.Volume, floor wire.Commit, yield func(entriesJob) bool) bool {
+	r, err := l.open(l.ctx, v)
+	var rows []volume.Row
+	if err == nil {
+		rows, err = r.RowsAt(floor + 1)
+	}
+	for ; err == nil && len(rows) > 0 && rows[0].First < l.from; rows, err = r.RowsFrom(rows[len(rows)-1].Last + 1) {
+		for some := range slices.Chunk(rows, maxRange/volume.Usual.Block) {
+			if some[0].First < l.from && !yield(func(context.Context) ([]vsr.Entry, error) {
+				entries, err := r.Entries(some...)
+				return slices.DeleteFunc(entries, func(e vsr.Entry) bool { return e.Op >= l.from }), err
+			}) {
+				return false
+			}
+		}
+	}
+	if err != nil {
+		yield(func(context.Context) ([]vsr.Entry, error) { return nil, err })
+	}
+	return err == nil
+}

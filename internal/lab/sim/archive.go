@@ -1,0 +1,281 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/archive/blocks"
+	"corvale.example/harrowgate/internal/archive/volume"
+	"corvale.example/harrowgate/internal/backup/catalog"
+	"corvale.example/harrowgate/internal/proto/rule"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/archived"
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/directory"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// An archive is a cluster's store, its operator, and the backup process that fills it. The volumes and the rule of pruning are
+// the product's. The process is a model, and is harsher than the real one: its catalog has no chain, so only claims keep an object.
+type archive struct {
+	w       *World // the first group
+	store   *objectStore
+	shape   volume.Shape
+	bytes   int64 // of a volume
+	cache   int   // bytes, at each replica
+	catalog catalog.Catalog
+	holds   []catalog.Hold // for copies of disks
+	copiers []*copier      // by group
+
+	wanted   bool          // the operator wants the archive on
+	least    time.Duration // the least age that the operator wants
+	stopped  time.Duration // the backup process does nothing before then
+	botching time.Duration // until then it may make volumes that are wrong
+	tags     uint64
+}
+
+// A copier is the process's part for one group.
+type copier struct {
+	w      *World
+	pulsed wire.Commit
+	needs  archived.Needs
+	next   vsr.Op // the first entry of the open volume
+}
+
+// addArchive comes before a group starts.
+func (w *World) addArchive() {
+	w.plan.DiskBudget = max(w.plan.DiskBudget, 96<<10) // or checkpoints with a list of such tiny volumes could fill it
+	if w.cluster.archive != nil {
+		return
+	}
+	r := w.rand
+	w.cluster.archive = &archive{
+		w: w, store: newObjectStore(w), wanted: true, bytes: pick[int64](r, 1000, 3000, 6000), cache: pick(r, 64<<10, 1<<20), catalog: catalog.Catalog{NextChain: 1},
+		shape: volume.Shape{Block: pick(r, 1, 400, 2000), Leaf: pick(r, 1, 30, 1000), Object: pick(r, 100, 4000), Fanout: pick(r, 2, 4, 256)},
+	}
+	w.cluster.archive.cache += w.plan.VSR.PipelineEntries << 11 // see coldlog.CacheBytes
+}
+
+// work starts the operator and the backup process.
+func (a *archive) work() {
+	w := a.w
+	w.self.every(100*ms, a.configure)
+	w.self.every(pick(w.rand, 40*ms, 150*ms), a.round)
+	w.self.every(pick(w.rand, 100*ms, 700*ms), a.prune)
+}
+
+// misbehave is for a random run. On a large disk only the least age sends records to the archive.
+func (a *archive) misbehave() {
+	if a == nil {
+		return
+	}
+	w := a.w
+	if w.plan.DiskBudget >= 1<<20 || w.chance(0.5) {
+		a.least = pick(w.rand, 2*time.Second, time.Hour)
+	}
+	a.work()
+	w.self.every(pick(w.rand, 200*ms, 500*ms, 2*time.Second), func() {
+		if w.healed {
+			return
+		}
+		name := "consumers are away"
+		switch choice := w.rand.IntN(len(storeFaults) + 6); choice - len(storeFaults) {
+		case 0:
+			name, a.stopped = "backup stops", w.now+w.while()
+			for _, c := range a.copiers {
+				c.next = 0 // and its open volumes are lost
+			}
+		case 1:
+			name, a.botching = "backup makes wrong volumes", w.now+w.while()
+		case 2:
+			name, a.wanted = "archive is off", false
+			w.self.after(w.while(), func() { a.wanted = true })
+		case 3, 4, 5:
+			for _, f := range w.consumers {
+				f.proc.paused = true
+				w.self.after(w.upTo(4*time.Second), f.proc.resume)
+			}
+		default:
+			name = storeFaults[choice].name
+			storeFaults[choice].inject(a.store)
+		}
+		w.logf("fault: %s", name)
+		w.count("fault: "+name, 1)
+	})
+}
+
+// configure repeats the operator's settings until the first group has them.
+func (a *archive) configure() {
+	w, url := a.w, ""
+	if a.wanted {
+		url = storeURL
+	}
+	if w.healed && slices.ContainsFunc(w.cluster.groups, func(g *World) bool { return g.plan.DiskBudget < 1<<20 }) { // so that the run can end with every disk empty
+		a.least = 0
+	}
+	state := w.oracle.reference
+	if shared := state.Shared(); state.Format().Has(rule.Archive) && (shared.Archive().Value != url || shared.MinAge() != a.least) {
+		_, heard := state.Applied()
+		w.command(broker.Knowing(heard, broker.AppendDecide(nil, []directory.Change{broker.ArchiveChange(url), broker.MinAgeChange(a.least)})))
+	}
+}
+
+func (a *archive) round() {
+	w := a.w
+	for _, g := range w.cluster.groups[len(a.copiers):] {
+		a.copiers = append(a.copiers, &copier{w: g})
+	}
+	for len(a.catalog.Groups) < max(1, w.plan.Group.Count) {
+		a.catalog.Groups = append(a.catalog.Groups, catalog.Group{})
+	}
+	for _, c := range a.copiers {
+		if w.now >= a.stopped && a.pulse(c) {
+			a.copy(c)
+		}
+	}
+}
+
+// pulse asks a group what it needs, and reports whether the catalog has that.
+func (a *archive) pulse(c *copier) bool {
+	m := c.w.primary()
+	if m == nil || m.paused || a.w.now < max(a.store.hungUntil, a.store.downUntil) {
+		return false
+	}
+	s := m.node.Status()
+	if !s.IsPrimary || s.Number < c.pulsed { // a real one first confirms that it still leads
+		return false
+	}
+	if a.catalog.Learn(0, c.w.oracle.reference.Splits().Map); c.w.index >= len(a.catalog.Groups) {
+		return false
+	}
+	c.pulsed, c.needs = s.Number, m.node.ArchiveNeeds()[storeURL]
+	a.catalog.Groups[c.w.index].Claim(s.Applied, c.needs.Claims)
+	return true
+}
+
+// copy stores one volume that the group lacks, and those that the log has filled since.
+func (a *archive) copy(c *copier) {
+	if c.needs.Since == 0 {
+		return
+	}
+	log := c.w.oracle.log
+	if c.next == 0 {
+		c.next = vsr.Op(len(log) + 1)
+	}
+	if gap := c.needs.Gap; gap != nil {
+		first, last := gap.First, c.next-1
+		if first == 0 {
+			first = max(1, c.w.primary().node.Status().Keep)
+		}
+		if gap.Last != 0 {
+			last = min(last, gap.Last)
+		}
+		if first <= last {
+			a.upload(c, first, last, true)
+			a.w.count("archive: gap copied again", 1)
+		}
+	}
+	for last := c.next; last != 0; {
+		if last = a.upload(c, c.next, vsr.Op(len(log)), false); last != 0 {
+			c.next = last + 1
+		}
+	}
+}
+
+// upload stores and offers a volume from one op on, and returns its last. It returns 0 if that fails, or the volume would not be full and must be.
+func (a *archive) upload(c *copier, first, last vsr.Op, partial bool) vsr.Op {
+	w := a.w
+	var entries []vsr.Entry
+	size := int64(0)
+	for op := first; op <= last && size < a.bytes; op++ {
+		entries = append(entries, c.w.oracle.log[op-1].entry)
+		size += int64(c.w.oracle.log[op-1].entry.Size())
+	}
+	if size < a.bytes && !partial {
+		return 0
+	}
+	var decoder volume.Decoder = broker.NewBareDecoder()
+	if w.now < a.botching && w.chance(0.5) {
+		entries = forged(entries)
+	} else if w.now < a.botching {
+		decoder = forgetfulDecoder{decoder}
+	}
+	binder, shelf := new(volume.Binder), shelf{a, c.w.index}
+	for rest := entries; len(rest) > 0; {
+		piece := rest[:1+w.rand.IntN(len(rest))]
+		o, _ := shelf.Begin(volume.Span{First: piece[0].Op, Last: piece[len(piece)-1].Op}, false)
+		if binder.Add(volume.Pack(o, piece, decoder, a.shape.Block)); shelf.Put(o) != nil {
+			return 0
+		}
+		rest = rest[len(piece):]
+	}
+	label, err := binder.Bind(a.shape, shelf)
+	if err != nil {
+		return 0
+	}
+	offer := broker.AppendOffer(nil, c.needs.Since, c.w.index, label.Append(nil))
+	if w.healed || w.chance(0.9) {
+		c.w.command(offer)
+	}
+	if !w.healed && w.chance(0.2) { // as from a process that was paused
+		w.self.after(2*w.while(), func() { c.w.command(offer) })
+	}
+	return label.Last
+}
+
+// forged returns a hash chain that differs from some entries only in a field that no row shows.
+func forged(entries []vsr.Entry) (others []vsr.Entry) {
+	for i, e := range entries {
+		if e.Time++; i > 0 {
+			e.Parent = others[i-1].Sum
+		}
+		others = append(others, vsr.Seal(e.Header, append([]byte(nil), e.Bytes...)))
+	}
+	return others
+}
+
+// A forgetfulDecoder leaves a topic out of an index.
+type forgetfulDecoder struct{ volume.Decoder }
+
+func (d forgetfulDecoder) Decode(writes []wire.Record, e *vsr.Entry, want func([]byte) bool, carried func(vsr.Op, []byte)) []wire.Record {
+	return d.Decoder.Decode(writes, e, func(topic []byte) bool { return string(topic) != topics[0] && want(topic) }, carried)
+}
+
+// A shelf implements volume.Shelf.
+type shelf struct {
+	*archive
+	group int
+}
+
+func (s shelf) Begin(of volume.Span, _ bool) (*blocks.Writer, error) {
+	s.tags++
+	o := blocks.Object{Name: catalog.Piece{First: of.First, Last: of.Last, Group: s.group, Tag: s.tags}.Name()}
+	copy(o.Key[:], fmt.Sprint(s.tags))
+	return blocks.NewWriter(o, nil), nil
+}
+
+func (s shelf) Put(o *blocks.Writer) error { return s.store.put(o) }
+
+// hold keeps all that a copy of a group's disks may need.
+func (a *archive) hold(group int) {
+	if a != nil {
+		a.holds = append(a.holds, catalog.Hold{Claims: []archived.Claim{{Group: group, First: 1}}})
+	}
+}
+
+func (a *archive) prune() {
+	s := a.store
+	if a.w.now < max(a.stopped, s.hungUntil, s.downUntil) {
+		return
+	}
+	keeper := a.catalog.Keeper(a.holds...)
+	for _, name := range s.names() {
+		if keeper.IsGarbage(name) {
+			a.checkUnneeded(name)
+			s.pruned[name] = s.objects[name]
+			delete(s.objects, name)
+			a.w.count("archive: object pruned", 1)
+		}
+	}
+}

@@ -1,0 +1,111 @@
+package admin
+
+import (
+	"fmt"
+	"time"
+
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/telemetry"
+)
+
+// ArchiveLate is how long a primary may wait for the archive to take more of its log, before status warns.
+const ArchiveLate = 10 * time.Minute
+
+// Archive describes the part of a group's log that lies in a store, as one replica sees it.
+type Archive struct {
+	Stores     []string `json:"stores,omitempty"` // that have volumes
+	Volumes    int      `json:"volumes"`          // that are proved
+	Bytes      int64    `json:"bytes"`            // of log in those
+	LocalFloor uint64   `json:"local_floor"`      // the records at or below this commit number may be only there
+
+	// Trouble is why this replica's last request to the store failed, and Damage names an object that it found missing or damaged.
+	Trouble string `json:"trouble,omitempty"`
+	Damage  string `json:"damage,omitempty"`
+	// Proving is why it could not read the next volume, or why it rejected the last.
+	Proving string `json:"proving,omitempty"`
+
+	// The primary says for how long it has wanted to move log to the archive without moving any, and how long its disk would last if that went on.
+	// Offered says that the backup has stored the next volume, and Doubters which replicas have yet to reach that.
+	WaitingMS int64 `json:"waiting_ms,omitempty"`
+	LastsMS   int64 `json:"disk_lasts_ms,omitempty"`
+	Offered   bool  `json:"offered,omitempty"`
+	Doubters  []int `json:"doubters,omitempty"`
+
+	// These count from the replica's start.
+	Requests     uint64 `json:"requests"`
+	FetchedBytes uint64 `json:"fetched_bytes"`
+	Failures     uint64 `json:"failures"`
+	Rejected     uint64 `json:"rejected_volumes"`
+}
+
+// Describe says how much it holds.
+func (a *Archive) Describe() string {
+	if a.Volumes == 0 {
+		return "holds no record that the replicas lack"
+	}
+	return fmt.Sprintf("has the only copy of %s through commit %d, in %q", config.Size(a.Bytes).Rounded(), a.LocalFloor, a.Stores)
+}
+
+// ArchiveWarnings says what an operator should look at.
+func (s Status) ArchiveWarnings() (warnings []string) {
+	a := s.Archive
+	if a == nil {
+		return nil
+	}
+	if a.Damage != "" {
+		warnings = append(warnings, fmt.Sprintf("replica %d cannot serve some archived records until an object is put back: %q", s.Index, a.Damage))
+	}
+	if a.Trouble != "" {
+		warnings = append(warnings, fmt.Sprintf("replica %d cannot read the archive, so readers of old records may wait: %q", s.Index, a.Trouble))
+	}
+	if a.Proving != "" {
+		warnings = append(warnings, fmt.Sprintf("replica %d could not read the archive's newest volume back: %q", s.Index, a.Proving))
+	}
+	if why := s.whyArchiveWaits(); a.WaitingMS > 0 && (why != "" || a.WaitingMS > ArchiveLate.Milliseconds()) {
+		lasts := time.Duration(a.LastsMS) * time.Millisecond
+		warnings = append(warnings, fmt.Sprintf("unread records cannot move to the archive%s; the disks last about %.1f hours more", why, lasts.Hours()))
+	}
+	return warnings
+}
+
+// whyArchiveWaits returns a clause, or nothing if no cause is known.
+func (s Status) whyArchiveWaits() string {
+	a := s.Archive
+	switch {
+	case a.Proving != "":
+		return ", since the primary cannot read them back"
+	case a.Offered && len(a.Doubters) > len(s.Standings)/2 && a.WaitingMS > BackupLate.Milliseconds():
+		return fmt.Sprintf(", since replicas %v have not read the store", a.Doubters)
+	case a.Offered:
+		return ""
+	}
+	for _, b := range s.Backups {
+		if b.To == s.Retention.Archive && (b.Silent || b.Trouble != "") {
+			return ", since its backup has stopped or is failing"
+		} else if b.To == s.Retention.Archive {
+			return ""
+		}
+	}
+	return fmt.Sprintf(", since no backup follows to %q", s.Retention.Archive)
+}
+
+func (s Status) archiveMetrics() []telemetry.Metric {
+	var a Archive
+	if s.Archive != nil {
+		a = *s.Archive
+	}
+	damaged := a.Damage != ""
+	for _, b := range s.Backups {
+		damaged = damaged || b.Missing != ""
+	}
+	return []telemetry.Metric{
+		telemetry.Flag("archive_on", "Whether old unread records may move to an archive.", s.Retention.Archive != ""),
+		telemetry.Gauge("archive_bytes", "Log of which the archive has the only copy.", a.Bytes),
+		telemetry.Gauge("archive_waiting_seconds", "For how long the primary has wanted to move log to the archive, and moved none.", float64(a.WaitingMS)/1000),
+		telemetry.Gauge("archive_disk_lasts_seconds", "While it waits, how long its disk will take writes.", float64(a.LastsMS)/1000),
+		telemetry.Flag("archive_damaged", "Whether an object of the archive is known to be missing or damaged.", damaged),
+		telemetry.Flag("archive_unreadable", "Whether its last request to the archive's store failed.", a.Trouble != "" || a.Proving != ""),
+		telemetry.Counter("archive_requests_total", "Requests to that store for readers.", a.Requests),
+		telemetry.Counter("archive_fetched_bytes_total", "Their bytes.", a.FetchedBytes),
+	}
+}

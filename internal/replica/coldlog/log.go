@@ -1,0 +1,207 @@
+package coldlog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"sort"
+
+	"corvale.example/harrowgate/internal/archive/volume"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/archived"
+	"corvale.example/harrowgate/internal/replica/logread"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// A Log is a group's whole log, for one pass: the proved volumes, and after them the disk.
+// It implements logread.Log, logread.Index and logread.Archive. What the cache lacks gives ErrPending.
+type Log struct {
+	cache         *Cache
+	decoder       logread.Decoder
+	disk          logread.Log
+	logread.Index // of the disk; may be nil if the reader is given none
+
+	volumes         []archived.Volume
+	local           wire.Commit // the disk has what follows, though the last volumes have a little of that too
+	needed, planned []want
+	awaited         int  // so many of the planned parts would fill the answer, so they are waited for if there is room to fetch them
+	planning        bool // what is lacking is planned, and not needed
+	failure         error
+	located         wire.Commit // the last number that the pass looked for in the archive, or 0
+	found           finding
+}
+
+// A finding is what the volumes' indexes have last said of a pass's prefix.
+type finding uint8
+
+const (
+	unknown finding = iota
+	sparse
+	dense
+)
+
+// NewLog returns one with the volumes of a state that has been applied. The decoder gives their dates.
+func NewLog(c *Cache, list archived.List, decoder logread.Decoder, disk logread.Log, index logread.Index) *Log {
+	return &Log{cache: c, decoder: decoder, disk: disk, Index: index, volumes: list.Proved(), local: list.Local()}
+}
+
+// Lacks reports whether the pass needed a part that has yet to be fetched.
+func (l *Log) Lacks() bool { return len(l.needed) > 0 }
+
+// Failure returns why a part that the pass needed could not be fetched, or nil.
+func (l *Log) Failure() error { return l.failure }
+
+// A source implements volume.Source.
+type source struct {
+	log    *Log
+	volume *archived.Volume
+}
+
+func (s source) Load(parts ...volume.Part) (contents []*volume.Content, err error) {
+	l := s.log
+	for _, p := range parts {
+		w := want{s.volume.Store, s.volume.Last, p}
+		content, failure := l.cache.get(&w, !l.planning)
+		switch {
+		case !errors.Is(failure, ErrPending):
+		case l.planning:
+			l.planned = append(l.planned, w)
+		default:
+			l.needed = append(l.needed, w)
+		}
+		contents, err = append(contents, content), cmp.Or(err, failure)
+	}
+	return contents, err
+}
+
+func (l *Log) open(v *archived.Volume) (volume.Reader, error) {
+	return volume.Open(source{l, v}, &v.Label)
+}
+
+// fail notes why a pass could not read a volume, and returns that.
+func (l *Log) fail(v *archived.Volume, err error) error {
+	if err != nil && !errors.Is(err, ErrPending) {
+		l.failure = fmt.Errorf("the archive %s has the records from commit %d through %d, and %w", v.Store, v.After+1, v.Commit, err)
+	}
+	return err
+}
+
+// ofOp returns the volume from which an op is read, or nil.
+func (l *Log) ofOp(op vsr.Op) *archived.Volume {
+	at := archived.Search(l.volumes, op)
+	if at == len(l.volumes) || l.volumes[at].First > op {
+		return nil
+	} else if l.volumes[at].Commit > l.local {
+		if first := l.disk.Locate(l.local + 1); first != 0 && op >= first {
+			return nil
+		}
+	}
+	return &l.volumes[at]
+}
+
+// from returns the volumes from the first that reaches a commit number.
+func (l *Log) from(number wire.Commit) []archived.Volume {
+	return l.volumes[sort.Search(len(l.volumes), func(i int) bool { return l.volumes[i].Commit >= number }):]
+}
+
+// Locate implements logread.Log.
+func (l *Log) Locate(number wire.Commit) vsr.Op {
+	volumes := l.from(number)
+	if len(volumes) == 0 || number > l.local {
+		return l.disk.Locate(number)
+	}
+	v := &volumes[0]
+	if l.located = number; number <= v.After+1 {
+		return v.First
+	}
+	r, err := l.open(v)
+	var rows []volume.Row
+	if err == nil {
+		rows, err = r.RowsAt(number)
+	}
+	if l.fail(v, err) != nil || len(rows) == 0 {
+		return 0
+	}
+	return rows[0].First
+}
+
+// Read implements logread.Log. It gives one block's entries. If that is lacking, it also asks for their verdicts.
+func (l *Log) Read(from vsr.Op, maxBytes int) ([]vsr.Entry, error) {
+	v := l.ofOp(from)
+	if v == nil {
+		return l.disk.Read(from, maxBytes)
+	}
+	r, err := l.open(v)
+	var rows []volume.Row
+	if err == nil {
+		rows, err = r.RowsFrom(from)
+	}
+	if err != nil || len(rows) == 0 {
+		return nil, cmp.Or(l.fail(v, err), vsr.ErrMissing)
+	}
+	entries, err := r.Entries(rows[0])
+	if err == nil {
+		return entries[from-rows[0].First:], nil
+	} else if errors.Is(err, ErrPending) {
+		rows, _ = r.Needed(from)
+		r.Prefetch(rows...)
+	}
+	return nil, l.fail(v, err)
+}
+
+// Find implements logread.Index.
+func (l *Log) Find(op vsr.Op, prefixes [][]byte) logread.Stretch {
+	v := l.ofOp(op)
+	if v == nil {
+		return l.Index.Find(op, prefixes)
+	}
+	s := logread.Stretch{Until: v.Last + 1, Last: v.Commit}
+	r, err := l.open(v)
+	if err == nil {
+		s.Ops, s.Sparse, s.Cost, err = r.Find(prefixes)
+	}
+	switch {
+	case volume.IsDamage(err) && r.Head != nil: // the entries may be sound
+		l.found = dense
+	case err != nil:
+		s.Err = l.fail(v, err)
+	case s.Sparse:
+		l.found = sparse
+	default:
+		l.found = dense
+	}
+	s.Cost += findCost
+	return s
+}
+
+// findCost is the least that a look at a volume's index counts for, as logread.Stretch.Cost.
+const findCost = 16 << 10
+
+// Early implements logread.Archive.
+func (l *Log) Early() int64 {
+	for i := range l.volumes {
+		if at, _ := l.decoder.Time(l.volumes[i].Stamp.Entry()); at != 0 {
+			return at
+		}
+	}
+	return 0
+}
+
+// Older implements logread.Archive. It asks the store only about the volume in which the time lies.
+func (l *Log) Older(after, end wire.Commit, old func(time int64) bool) (wire.Commit, error) {
+	isOld := func(s volume.Stamp) bool {
+		at, _ := l.decoder.Time(s.Entry())
+		return old(at)
+	}
+	through, next := volume.Older(l.volumes, func(v *archived.Volume) *volume.Span { return &v.Span }, after, end, isOld)
+	if next == len(l.volumes) {
+		return through, nil
+	}
+	v := &l.volumes[next]
+	r, err := l.open(v)
+	var within wire.Commit
+	if err == nil {
+		within, err = r.Older(after, end, isOld)
+	}
+	return max(through, within), l.fail(v, err)
+}
