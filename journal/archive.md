@@ -94,4 +94,5 @@ In order. Nothing here is begun.
 9. **Discards** are remembered for only the last 1,024, which may be too few for a month of log.
 10. **Kafka** clients wait at damage, and get no error.
 11. **A salvage across a hole,** by keeping the archive and copying only what lies between it and the hole.
-12. **The real backup process in the simulator.** A model plays it, with the product's volumes and rule of pruning. The real one has the seeded tests of `internal/backup`.
+12. **`--max-size` beside a store that is down.** The limit spares commands only while the keeper gains something within 5 s. It cannot while their stretch is unreadable, so they are then dropped with the rest.
+13. **The real backup process in the simulator.** A model plays it, with the product's volumes and rule of pruning. The real one has the seeded tests of `internal/backup`.

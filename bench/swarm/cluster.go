@@ -35,7 +35,7 @@ func startCluster(ctx context.Context, o *options) (*local.Cluster, error) {
 		return nil, err
 	}
 	c, err := local.Start(ctx, local.Options{
-		Binary: binary, Replicas: o.replicas, Edges: o.edges, DiskBudget: 12 * config.GiB,
+		Binary: binary, Replicas: o.replicas, Edges: o.edges, DiskBudget: o.budget,
 		Limits: func(l *config.Limits) {
 			l.Receipts = max(l.Receipts, o.gateways+o.gateways/4)
 			if o.meters {

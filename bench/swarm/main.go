@@ -31,10 +31,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/config"
 )
 
 type options struct {
 	binary, edgeCores, profile, backup string
+	archive                            string
+	budget                             config.Size
 	replicas, gateways, rate, workers  int
 	listeners, edges, window           int
 	warmup, length                     time.Duration
@@ -42,11 +45,13 @@ type options struct {
 }
 
 func main() {
-	var o options
+	o := options{budget: 12 * config.GiB}
 	flag.StringVar(&o.binary, "harrowgate", "harrowgate", "the executable")
 	flag.StringVar(&o.edgeCores, "edge-cores", "", "run the edge on these cores, such as 0-3; it needs taskset")
 	flag.StringVar(&o.profile, "profile", "", "save CPU profiles in this folder: of the primary, a backup and the first edge")
 	flag.StringVar(&o.backup, "backup", "", "run a following backup meanwhile, and leave it in this new folder")
+	flag.StringVar(&o.archive, "archive", "", "let the records, which nobody reads until the audit, move to an archive at this new URL")
+	flag.Var(&o.budget, "disk-budget", "that of each replica")
 	flag.IntVar(&o.replicas, "replicas", 5, "3 or 5")
 	flag.IntVar(&o.edges, "edges", 1, "the workers are divided among so many; -edge-cores and -listeners concern the first")
 	flag.IntVar(&o.gateways, "gateways", 10_000_000, "the size of the fleet")
@@ -76,6 +81,13 @@ func run(ctx context.Context, o *options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, c.Close()) }()
+	if o.archive != "" {
+		stop, failure := startArchive(ctx, c, o)
+		if failure != nil {
+			return failure
+		}
+		defer func() { err = errors.Join(err, stop()) }()
+	}
 	roles, err := rolesOf(ctx, c)
 	if err != nil {
 		return err
@@ -119,7 +131,11 @@ func run(ctx context.Context, o *options) (err error) {
 	for _, w := range workers {
 		all.join(&w.tally)
 	}
-	if err := errors.Join(printWaits(ctx, c), audit(ctx, c, all.acknowledged)); err != nil {
+	began = time.Now()
+	if err = errors.Join(printWaits(ctx, c), audit(ctx, c, all.acknowledged)); err == nil && o.archive != "" {
+		err = printArchive(ctx, c, all.acknowledged.count, time.Since(began))
+	}
+	if err != nil {
 		return err
 	}
 	return report(o, &all, roles, costs)
