@@ -72,3 +72,5 @@ then repeat fast enough to be babbling. In `TestHandoverUnderLoad`, as in any te
 
 `TestSlowPrimaryGivesWay/network` failed in one whole run of version 0.5.0 on a busy machine: the primary ran at its cap for 60 s and logged no shortage. [A later trace](measured-limits.md) found a cause that fits. With that fixed, 40 runs of 40 passed on a busy machine.
 Run 25 times each, side by side on four busy cores, it failed once at `c38d5cd4` and never at `0e60bc69`. `TestSlowPrimaryGivesWay/disk` did not finish its writes once, at a load average of 700.
+
+Two more failed in a run of 0.7.0 at a load average of 200, and both tests were wrong. In a drill, every cancellation overtook its command, so no fate was `cancelled`. And by its refused commit, a Kafka fetch on a read that was already open had ended before a record that was just stored.

@@ -368,7 +368,8 @@ func TestAKafkaClientResumesAtTheLastSharedNumberAfterARestore(t *testing.T) {
 	c.publish(meter, "meters/1", "committed")
 	p.expect("a commit", p.commit("billing", 0, p.read(0, p.committed("billing", 0)).next), 0)
 	c.publish(meter, "meters/1", "shared")
-	p.read(0, p.committed("billing", 0))
+	// A read that is already open may say for a moment that it is at the end.
+	p.expect("the next record", p.readSome(0, p.committed("billing", 0), 1<<20).values, "[shared]")
 	c.agree()
 	restore := c.backUp()
 	c.publish(meter, "meters/1", "lost")
