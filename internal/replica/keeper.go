@@ -94,6 +94,7 @@ type keeper struct {
 	surveyed  wire.Commit   // the unread records through here seemed to fit
 	paid      wire.Commit   // the unread records through here are known to fit the file systems, and to free more than they take
 	countDue  time.Duration // when they may be counted again
+	spareDue  time.Duration // in place of retry, for records that a size limit has spared
 	tidyDue   time.Duration
 	tidyAfter wire.Commit // the parcels through this commit number have been looked at in this round; 0 between rounds
 	releases  uint64      // broker.Keeping.Releases when the last round began
@@ -175,7 +176,7 @@ func (n *Node) keep() {
 		work = func(s *keepStep) error { return s.renew(old, now) }
 	case len(state.Parcels) > 0 && now >= k.tidyDue && (k.tidyAfter != 0 || k.releases != state.Releases):
 		k.tidyDue, work = now+tidyPause, (*keepStep).tidy
-	case state.Through < spared && now >= k.retry:
+	case state.Through < spared && now >= k.spareDue:
 		most := n.applied.Limits.MaxBytes / sparedShare
 		work = func(s *keepStep) error { return s.spare(spared, most, now) }
 	case state.Through < old && now >= k.retry:
@@ -289,7 +290,12 @@ func (s *keepStep) extend(until wire.Commit, now time.Duration) error {
 // There is no survey, since the unread records that follow will not have to be kept.
 func (s *keepStep) spare(until wire.Commit, most int64, now time.Duration) error {
 	s.room, s.surveyed = min(s.room, int(max(0, most-s.Bytes+s.slack.total))), max(s.surveyed, until)
-	return s.extend(until, now)
+	s.blocked = false
+	err := s.extend(until, now)
+	if s.blocked {
+		s.spareDue = now + keepPause
+	}
+	return err
 }
 
 // countCopies finds out whether a step that frees too little by itself begins a run of them that

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -111,5 +112,31 @@ func TestASizeLimitSparesTheRecordOfAGatewayThatIsAway(t *testing.T) {
 		w.commit(broker.AppendConfigure(nil, broker.Limits{}, broker.FieldMaxBytes))
 		w.heal()
 		w.self.every(100*ms, c.tick)
+	})
+}
+
+// The keeper has found the unread records too many to keep, and would not look again for a minute.
+func TestASizeLimitSparesAGatewaysRecordInAnArchiveThatHangs(t *testing.T) {
+	t.Parallel()
+	p := calmPlan()
+	p.Strays, p.Consumers, p.DiskBudget, p.SegmentSize, p.Limits.KeepBytes, p.Archived = 1, 1, archiveBudget, 1024, archiveBudget/4, true
+	script(t, p, func(w *World, _ []*machine) {
+		a := w.cluster.archive
+		a.bytes = archiveBudget / 16
+		a.work()
+		w.commit(broker.AppendFollow(nil, math.MaxUint64, broker.RegisterMark{}, []broker.Follower{{Name: "away", Issued: 1, Prefixes: []string{"b/1"}}}))
+		w.consumers[0].proc.paused = true
+		w.fillArchive(archiveBudget)
+		w.plan.Pieced = 0
+		command := w.stored("b/1")
+		w.fillArchive(3 * archiveBudget)
+		w.expect(w.oracle.reference.Keeping().Through < command.commit && command.commit < w.oracle.reference.LocalFloor(), "the record is only in the archive")
+		a.store.hungUntil = w.now + 10*time.Second
+		w.commit(broker.AppendConfigure(nil, broker.Limits{MaxBytes: archiveBudget}, broker.FieldMaxBytes))
+		w.runFor(25 * time.Second)
+		parcels := w.oracle.reference.Keeping().Parcels
+		w.expect(w.oracle.reference.Floor() > command.commit && len(parcels) > 0 && parcels[0].First == command.commit, "the gateway's record is kept")
+		w.commit(broker.AppendConfigure(nil, broker.Limits{}, broker.FieldMaxBytes))
+		w.consumers[0].proc.resume()
 	})
 }
