@@ -77,6 +77,7 @@ Its cache grows with the pipeline, since a read needs all the log between an ent
 | what | result |
 |---|---|
 | Three replicas of 96 MiB, 15,000 writes/s for 33 s, SeaweedFS with 30 ms added, on a machine with a load of 190 | The audit of 494,998 writes was exact. Replicas fetched 189 MiB for 134 MiB of archived log, in 282 requests. Its times mean nothing. |
+| A drill of 600 gateways for 60 s on five replicas of 64 MiB. Its consumer starts at 48 s, replicas are killed seven times, and SeaweedFS hangs or refuses for 6 s in each 18. | The audit of 70,942 records passed, and 87 MiB had moved by 44 s. A script played the faults beside `drill --dir`. It ran once. |
 | Thirty days at 200,000 writes/s, as a made-up list | 7,543 volumes take 1.24 MB of state. |
 
 ## What remains
@@ -84,7 +85,7 @@ Its cache grows with the pipeline, since a read needs all the log between an ent
 In order. Nothing here is begun.
 
 1. **An independent check.** Nobody but the author has tested this. One process test takes every kind of reader through the archive, but only `consume` also through a split and a restore.
-2. **A drill** with an absent consumer, a failing store and killed nodes. Scenarios have no key for an archive.
+2. **That drill as a scenario,** so that CI runs it. Scenarios have no key for an archive or its faults.
 3. **The targets that are not measured above:** other ways out at 60% of their rate; 10,000 returning gateways in 10 s; a store that hangs for 60 s under load; thirty days of volumes.
 4. **Turns in the cache's queue.** Requests go in order of arrival, so a wide reader can delay gateways, and one store that hangs can use all 64 requests.
 5. **Giving a lost volume up.** The keeper cannot read past it, so stray records in it hold the floor until `--max-age` passes them.
