@@ -31,6 +31,8 @@ const (
 	peerVersion  = 1
 	pulsePeriod  = 200 * time.Millisecond
 	pulseTimeout = 1500 * time.Millisecond
+	// Only the control route's pulses are read for their clocks. At its period, the others' would be most of what an idle replica sends.
+	rarePulsePeriod = 500 * time.Millisecond
 
 	firstRedial = 5 * time.Millisecond
 	lastRedial  = 200 * time.Millisecond
@@ -157,12 +159,16 @@ func (s *server) servePeer(ctx context.Context, c *conn) error {
 	if r.out.Load() == nil {
 		signal(r.redial)
 	}
+	period := rarePulsePeriod
+	if r.channel == vsr.ChannelControl {
+		period = pulsePeriod
+	}
 	s.running.Go(func() {
 		for c.send(s.pulse()) == nil {
 			select {
 			case <-ctx.Done():
 				return
-			case <-time.After(untilNext(pulsePeriod)):
+			case <-time.After(untilNext(period)):
 			}
 		}
 	})
