@@ -8,11 +8,15 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"corvale.example/harrowgate/internal/base/procs"
 	"corvale.example/harrowgate/internal/cli"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/standby"
 	"corvale.example/harrowgate/internal/replica/replicaserver"
 )
+
+// fewProcessors is what a replica uses while that keeps up. With fewer, writes wait behind its index and its checkpoints: see journal/replicas-time.md.
+const fewProcessors = 3
 
 func init() {
 	register(func() *cobra.Command {
@@ -46,6 +50,7 @@ the others, or with all of them if no majority kept running.`,
 		if err := adjust(replica, &options); err != nil {
 			return err
 		}
+		go procs.Follow(cmd.Context(), fewProcessors)
 		err = replicaserver.Run(cmd.Context(), replica, options)
 		if errors.Is(err, syscall.EIO) {
 			return fmt.Errorf("%w. If this goes on and the file is not in data/, treat the machine as gone. "+
