@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/steady"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -54,7 +55,7 @@ func (c *carrier) take(frame wire.Frame) error {
 
 func (c *carrier) run(ctx context.Context) {
 	s := c.server
-	ticks := time.NewTimer(untilNext(carryTick))
+	ticks := time.NewTimer(steady.UntilNext(carryTick))
 	defer ticks.Stop()
 	for {
 		select {
@@ -62,7 +63,7 @@ func (c *carrier) run(ctx context.Context) {
 			return
 		case <-ticks.C:
 			c.tick()
-			ticks.Reset(untilNext(carryTick))
+			ticks.Reset(steady.UntilNext(carryTick))
 		case signed := <-c.arrived:
 			if err := c.receive(signed); err != nil {
 				s.warn("refused a message from another group", "error", err)

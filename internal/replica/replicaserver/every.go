@@ -8,21 +8,17 @@ import (
 	"corvale.example/harrowgate/internal/replica"
 )
 
-// Periodic work runs at multiples of its period since the process began. The periods are multiples
+// every runs work at multiples of its period since the process began. The periods are multiples
 // of the tick's, so one wake-up serves them all. Waking costs an idle replica more than the work does.
-var periodsFrom = steady.NewStopwatch()
-
-func untilNext(period time.Duration) time.Duration { return period - periodsFrom.Elapsed()%period }
-
 func every(ctx context.Context, period time.Duration, do func()) {
-	timer := time.NewTimer(untilNext(period))
+	timer := time.NewTimer(steady.UntilNext(period))
 	defer timer.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-timer.C:
-			timer.Reset(untilNext(period))
+			timer.Reset(steady.UntilNext(period))
 			do()
 		}
 	}
@@ -31,7 +27,7 @@ func every(ctx context.Context, period time.Duration, do func()) {
 // tick moves the node's timers, as often as the node asks.
 func (s *server) tick(ctx context.Context) {
 	period := replica.TickInterval
-	timer := time.NewTimer(untilNext(period))
+	timer := time.NewTimer(steady.UntilNext(period))
 	defer timer.Stop()
 	event := func() {
 		s.node.Tick()
@@ -44,7 +40,7 @@ func (s *server) tick(ctx context.Context) {
 			return
 		case <-timer.C:
 			s.enter(event)
-			timer.Reset(untilNext(period))
+			timer.Reset(steady.UntilNext(period))
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/acked"
 	"corvale.example/harrowgate/internal/base/segment"
+	"corvale.example/harrowgate/internal/base/steady"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -32,7 +33,7 @@ const (
 	pulsePeriod  = 200 * time.Millisecond
 	pulseTimeout = 1500 * time.Millisecond
 	// Only the control route's pulses are read for their clocks. At its period, the others' would be most of what an idle replica sends.
-	rarePulsePeriod = 500 * time.Millisecond
+	rarePulsePeriod = 2 * pulsePeriod
 
 	firstRedial = 5 * time.Millisecond
 	lastRedial  = 200 * time.Millisecond
@@ -168,7 +169,7 @@ func (s *server) servePeer(ctx context.Context, c *conn) error {
 			select {
 			case <-ctx.Done():
 				return
-			case <-time.After(untilNext(period)):
+			case <-time.After(steady.UntilNext(period)):
 			}
 		}
 	})
