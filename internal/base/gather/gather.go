@@ -33,6 +33,7 @@ type Socket struct {
 	// Patience, if set, is how long the peer may take no bytes before Flush gives up. That can take twice as long to notice.
 	Patience time.Duration
 
+	options  syscall.RawConn // for setting those, even under a drill's faults; it may be nil
 	raw      syscall.RawConn // nil unless Conn is plain TCP
 	receiver *receiver       // likewise
 	in       *bufio.Reader   // nil until ReadAhead
@@ -49,9 +50,11 @@ type Socket struct {
 // Gather follows the handshake.
 func (s *Socket) Gather() (err error) {
 	s.gathering = true
-	if tcp, ok := s.Conn.(*net.TCPConn); ok {
-		s.raw, err = tcp.SyscallConn()
-		s.receiver = newReceiver(s.raw)
+	if socket, ok := s.Conn.(syscall.Conn); ok {
+		s.options, err = socket.SyscallConn()
+	}
+	if _, plain := s.Conn.(*net.TCPConn); plain {
+		s.raw, s.receiver = s.options, newReceiver(s.options)
 	}
 	return err
 }
@@ -84,8 +87,8 @@ func (s *Socket) Doze(on bool) {
 	if on {
 		least = dozeBytes
 	}
-	if s.raw != nil {
-		_ = s.raw.Control(func(fd uintptr) { wakeFor(fd, least) }) // it fails only once the socket is closed
+	if s.options != nil {
+		_ = s.options.Control(func(fd uintptr) { wakeFor(fd, least) }) // it fails only once the socket is closed
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -155,6 +156,17 @@ func (c *conn) Close() (err error) {
 		}()
 	})
 	return err
+}
+
+// SyscallConn is for setting the socket's options. Whatever else uses it escapes the faults.
+func (c *conn) SyscallConn() (syscall.RawConn, error) { return socketOf(c.Conn) }
+
+// socketOf returns nil if a connection has no socket.
+func socketOf(c net.Conn) (raw syscall.RawConn, err error) {
+	if socket, ok := c.(syscall.Conn); ok {
+		raw, err = socket.SyscallConn()
+	}
+	return raw, err
 }
 
 func (c *conn) SetDeadline(t time.Time) error {

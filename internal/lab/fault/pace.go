@@ -4,6 +4,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"corvale.example/harrowgate/internal/base/gather"
@@ -50,6 +51,9 @@ type cappedConn struct {
 
 // wrap hides that c is plain TCP, so it makes the system calls that a node would make on that.
 func (b *bandwidth) wrap(c net.Conn) net.Conn { return &cappedConn{Conn: gather.Direct(c), of: b} }
+
+// SyscallConn is as that of conn.
+func (c *cappedConn) SyscallConn() (syscall.RawConn, error) { return socketOf(c.Conn) }
 
 // turn is the part of p that may move at once.
 func (c *cappedConn) turn(p []byte) []byte {
