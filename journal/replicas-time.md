@@ -34,6 +34,7 @@ An epoll set of the replica's own would save the two system calls for each link 
 | *another sitting:* 8, and a million meters, which make four times the entries | 32.2, 28.3, 27.8 | 29.6, 27.7, 27.7 |
 
 That is about 4%, and within the noise of any one pair. Wake-ups fell by a seventh, and not by the half that was expected: each outline still wakes several threads. The p99 did not rise.
+With 5,000 writes a second from six edges, the backups made 20,000 of those system calls a second for about one copy in each entry. So they now doze only for four copies or more.
 Pings share those links, so one that has dozed through a whole tick stays awake for the next.
 
 ## Fewer processors

@@ -57,7 +57,7 @@ func (n *Node) takeCopy(from *Edge, r *copyRequest) {
 }
 
 // CopiesCanWait is [vsr.Replica.CopiesCanWait].
-func (n *Node) CopiesCanWait() bool { return n.vsr.CopiesCanWait() }
+func (n *Node) CopiesCanWait() int { return n.vsr.CopiesCanWait() }
 
 // copiedTo returns the backups that were sent a copy of the link's batch: bit i for replica i.
 func (e *Edge) copiedTo(b *wire.Batch) uint8 {

@@ -26,9 +26,12 @@ func (d *dormitory) release(link dozer) {
 // tick has the links that dozed through a whole tick stay awake for the next, since pings share them.
 func (d *dormitory) tick() { d.barred, d.woken = d.dozing && !d.woken, false }
 
-// set follows each event.
-func (d *dormitory) set(copiesCanWait bool) {
-	dozing := copiesCanWait && !d.barred
+// Dozing costs each outline a wake-up, and two system calls for each link. So it needs leastCopies, and one for every linksPerCopy.
+const leastCopies, linksPerCopy = 4, 8
+
+// set follows each event, and is told how many copies can wait.
+func (d *dormitory) set(copies int) {
+	dozing := copies >= max(leastCopies, len(d.links)/linksPerCopy) && !d.barred
 	if dozing == d.dozing {
 		return
 	}

@@ -14,7 +14,7 @@ func TestNoLinkDozesThroughThreeTicks(t *testing.T) {
 	longest, ticks := 0, 0
 	for range 20 {
 		d.tick()
-		if d.set(true); link.dozing {
+		if d.set(leastCopies); link.dozing {
 			ticks++
 		} else {
 			ticks = 0
@@ -32,11 +32,12 @@ func TestLinksDozeBetweenOutlinesThatWakeThem(t *testing.T) {
 	d.admit(&early)
 	d.admit(&gone)
 	d.release(&gone)
-	d.set(true)
+	d.set(leastCopies)
 	d.admit(&late)
 	for range 5 {
-		for _, canWait := range []bool{false, true} {
-			if d.set(canWait); early.dozing != canWait || late.dozing != canWait || gone.dozing {
+		for _, copies := range []int{0, leastCopies - 1, leastCopies} {
+			canWait := copies == leastCopies
+			if d.set(copies); early.dozing != canWait || late.dozing != canWait || gone.dozing {
 				t.Fatalf("when copies can wait (%t), the links doze: %v, %v, %v", canWait, early, late, gone)
 			}
 		}

@@ -118,6 +118,7 @@ type copies struct {
 	order []uint64           // oldest first; some have been used since
 	bytes int64
 
+	used      int           // by the last outline
 	usedUntil time.Duration // another outline is expected before then
 }
 
@@ -151,10 +152,12 @@ type waitingOutline struct {
 // WantsCopies reports whether this is a backup that can use new entries.
 func (r *Replica) WantsCopies() bool { return r.mode != leading && r.member() && !r.backup.far }
 
-// CopiesCanWait reports whether copies need not be offered as they come: outlines keep coming, and none lacks a copy.
-// The next one that does ends that, and so does a pause in them.
-func (r *Replica) CopiesCanWait() bool {
-	return r.mode == following && len(r.backup.outlines) == 0 && r.now < r.copies.usedUntil
+// CopiesCanWait returns about how many copies will come before an outline needs them. That is 0 unless outlines keep coming, and none lacks a copy.
+func (r *Replica) CopiesCanWait() int {
+	if r.mode != following || len(r.backup.outlines) > 0 || r.now >= r.copies.usedUntil {
+		return 0
+	}
+	return r.copies.used
 }
 
 // OfferCopy gives the replica an edge's copy of a batch. It takes over the buffer, which is from spare.Sized.
@@ -215,7 +218,7 @@ func (r *Replica) fillOutline(m *Outline) {
 		return
 	}
 	r.counts.Outlines++
-	r.copies.usedUntil = r.now + r.cfg.Heartbeat/4
+	r.copies.used, r.copies.usedUntil = len(m.Gaps), r.now+r.cfg.Heartbeat/4
 	r.onPrepare(&Prepare{View: m.View, Commit: m.Commit, Relay: m.Relay, Entries: []Entry{e}})
 }
 

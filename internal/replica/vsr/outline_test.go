@@ -82,8 +82,8 @@ func TestCopiesWaitOnlyAtABackupBetweenOutlines(t *testing.T) {
 		"at a candidate":        {func(r *Replica) { r.mode = standing }, false},
 	} {
 		r := &Replica{mode: following}
-		r.copies.usedUntil = time.Millisecond
-		if c.change(r); r.CopiesCanWait() != c.canWait {
+		r.copies.used, r.copies.usedUntil = 7, time.Millisecond
+		if c.change(r); (r.CopiesCanWait() == 7) != c.canWait {
 			t.Errorf("%s, copies can wait: %t", name, !c.canWait)
 		}
 	}
