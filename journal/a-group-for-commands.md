@@ -22,6 +22,8 @@ An operator's program of 0.6.0 reads the map as JSON, and drops the bit. Its nex
 The simulator moves all gateways in every third thousand of seeds: 210 seeds of `-focus split,any -first 1000` made 155 such splits, and none failed.
 `growth` at scale 0.05 passed its audit with its first split changed to `moves = "all"`. So did `orders` at 0.05 and `shed-load` at 0.001, each with such a split at 1 s. `orders` had a pause in place of its partition, which a drill cannot make after a split.
 
+Ten process tests of splits with readers, backups, restores and standbys passed once in a build whose every first split moved all. An eleventh needs a gateway that stays, and could not run.
+
 `shed-load` first had 480 of its 1,000 commands refused, and passed with `--topics 100000`. The limit on topics grows with the gateways that a group knows of, by their holds or their writes.
 The drill's listeners have no holds, and now write elsewhere. Listeners that are issued with `--follow` have holds in group 0.
 

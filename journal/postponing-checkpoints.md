@@ -23,7 +23,7 @@ A restart cannot leave the replay to a backup, since the old primary usually has
 |---|---|
 | The time for which the apply lane has been busy since the snapshot | A calm lane takes longer over each write, so the allowance could be gone before a peak began. This was seen by reasoning, and not in a run. |
 | The unsaved log, at the speed of the last 3 s | Too long. It ended the wait after about 6 s at 500,000/s, and the worst seconds were as before: 107, 151 and 149 ms, against 269, 158 and 142 for 0.6.0. Restarts took 4.8 to 5.7 s, where it expected about 9. |
-| **Two thirds of that** | Chosen. Restarts after about 2.3 and 7.5 s of applying (est., from their entries) took 2.3 to 3.0 and 5.2 to 5.6 s, which is a slope of a half. 0.6.0 gave about 0.65, likewise estimated. |
+| Two thirds of that | Chosen at first, and [wrong](#the-restart-again). Restarts after about 2.3 and 7.5 s of applying (est., from their entries) took 2.3 to 3.0 and 5.2 to 5.6 s, which is a slope of a half. 0.6.0 gave about 0.65, likewise estimated. |
 
 The estimate takes the disk to read 1 GiB a second, and leaves 3 s of the 15 for a slower one. No restart from a real disk was timed.
 
@@ -42,6 +42,24 @@ The first second is slow with either build. That was not traced. Counting it, th
 
 **The aim was not shown to be met.** At 700,000/s both builds were overloaded. With the second estimate, 0.7.0 then carried 614, 628 and 637 thousand writes a second against 592, 592 and 591 for 0.6.0,
 and their worst seconds took 1.1 to 1.5 s against 1.9 to 2.0. With the first, against the commit before, they took 638, 543 and 267 ms against 1,762, 342 and 356.
+
+## The restart, again
+
+After a stop of all replicas, a candidate must have the newest log **and have applied it**, since the numbers that it skips depend on the state. So a restart takes as long as the quickest replica among those with the newest log.
+If the logs end alike, a backup with a fresh checkpoint leads. If the old primary has one entry more, as is likely under load, all wait for its replay. No handover can shorten that.
+
+That explains why restarts were either quick or slow. It also shows that the slope of a half was wrong: the quick restarts from which it came were probably a backup's.
+These are 10 s at 700,000/s, after one-off writes had lost their slots, in three alternating runs:
+
+| | a busy primary postpones | it does not |
+|---|---|---|
+| worst p99 of a second, ms | 54, 54, 66 | 59, 94, 53 |
+| mean of the seconds' p99s, ms | 34, 30, 31 | 34, 40, 33 |
+| the primary's µs a write | 3.5, 3.4, 3.8 | 4.0, 4.0, 4.1 |
+| restart of all three, s | 2.6, 3.4, **9.3** | 2.4, 2.9, 2.6 |
+
+For the slow one, two thirds of the applying would have predicted about 7 s, and the whole of it 9 to 10. So a primary that used its whole allowance of 12 s could have needed 16 (est.), which is over the target.
+**The estimate now counts all of the applying.** Postponing gains less than it did, now that a checkpoint is cheaper, and the ranges of the p99s overlap. It stays, since ten million gateways have checkpoints four times as long. That was not measured.
 
 ## Turns
 

@@ -1,6 +1,6 @@
 # Work that is not a write's
 
-An idle replica or edge took 4 to 8% of a core. The aims were under 2%, and half of the servers' 52 µs a write at 200,000 a second. **Neither is met, and none of the changes below is in the product.**
+An idle replica or edge took 4 to 8% of a core. The aims were under 2%, and half of the servers' 52 µs a write at 200,000 a second. **Neither is met, and none of the changes below is in the product.** [Later work on the replicas](replicas-time.md) is.
 The best of them saves an idle edge a quarter. Its effect on a failover, and on the p99 at a high rate, was not measured.
 
 All figures are from an idle virtual machine of 32 cores, with logs in memory. Builds took turns, and commas separate the three runs of one sitting. Sittings differ by a tenth.

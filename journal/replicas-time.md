@@ -44,7 +44,8 @@ Pings share those links, so one that has dozed through a whole tick stays awake 
 | 200,000 writes/s | 28.7, 26.9; 22, 24 | 26.5; 20 | 25.0, 27.1; 23, 31 | |
 | 40,000 | 55.5; 13 | | 53.6; 14 | 44.7; 22 |
 
-One processor saves a fifth, but an acknowledgement then waits behind a merge of the index or a collection.
+One processor saves a fifth, but the p99 rises by two thirds, probably because an acknowledgement waits behind a merge of the index or a collection. Two were no better than three at the higher rate.
+**So a replica uses three while those keep up,** by the edges' `procs.Follow`. In three alternating runs, five replicas took 23.0, 22.7 and 23.7 µs a write with that, and 23.6, 24.1 and 25.5 without. The p99s were 17 to 19 ms either way.
 
 ## The monitoring thread
 
@@ -56,6 +57,12 @@ With that thread's timer slack set to 1 ms from outside, five replicas on two pr
 | Write `/proc/TID/timerslack_ns` | It needs `CAP_SYS_NICE`, which containers lack. |
 | Set the slack, and run the program again | Every thread inherits it, and the scheduler's own naps of 3 µs would take a millisecond. |
 | Keep the log's calls from the scheduler | A stalled disk would then hold up each collection, and with it the beats. |
+
+## Idleness
+
+Eight of the nine connections to a peer now carry a pulse every 400 ms, and not every 200. That takes 80 packets a second from each replica.
+An idle backup took 4.8, 4.6 and 4.4% of a core, against 5.3, 5.8 and 5.7 in 0.6.0, and a primary 5.8, 6.0 and 5.8 against 6.5, 6.5 and 7.0. **The aim of 2% is far off.**
+It needs [fewer beats and ticks](quiet-nodes.md#what-is-left), and both bear on the detection of failures.
 
 ## The index, and decoding
 
@@ -79,3 +86,15 @@ The sort now begins at the first byte that differs, and stops once a topic is al
 
 A primary asked what every hand-over and confirmation was worth to a full disk, on the applying core, even with an empty disk. That took as long as applying them.
 Logging them all unasked would break the promise that a repeated commit needs no log. So with room on the disk it now asks only that, which is one lookup, and the later applying finds the position in the cache.
+
+## Against 0.6.0
+
+These are three alternating runs of the command above, for 6 s each. They include that version's changes to applying and to the edges.
+
+| µs a write | 0.6.0 | 0.7.0 |
+|---|---|---|
+| five replicas | 33.0, 28.9, 26.4 | 23.0, 22.7, 23.7 |
+| all servers | 57.6, 54.3, 50.0 | 41.2, 40.0, 42.0 |
+| the p99, ms | 25, 22, 21 | 18, 18, 19 |
+
+That is a quarter less, and not a half. What stands in the way at the replicas is applying, and then the other rows of the first table.

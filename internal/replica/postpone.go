@@ -10,8 +10,6 @@ import (
 const (
 	// A replica that starts is expected to load its checkpoint at loadRate bytes a second, and meanwhile to verify the log after it at verifyRate.
 	loadRate, verifyRate = 128 << 20, 1 << 30
-	// Replaying makes no answers, and has the machine to itself. Restarts suggest 0.5 to 0.65 of the time that a busy primary takes to apply the same log.
-	replayShare = 2.0 / 3
 	// A checkpoint begins only in the first of so many parts of a turn, which leaves it the rest to finish in.
 	turnParts = 4
 )
@@ -37,7 +35,7 @@ func (p Postponement) withDefaults() Postponement {
 // allows reports whether a replica may leave so much unsaved, if it takes so many seconds to apply that much log.
 func (p Postponement) allows(u vsr.Unsaved, applying float64) bool {
 	reading := max(float64(u.CheckpointBytes)/loadRate, float64(u.LogBytes)/verifyRate)
-	return u.CheckpointBytes >= p.LeastBytes && reading+replayShare*applying < p.MostRecovery.Seconds()
+	return u.CheckpointBytes >= p.LeastBytes && reading+applying < p.MostRecovery.Seconds()
 }
 
 // turnBegins goes by the wall clock, which replicas on one machine share exactly. A group's replicas all have different turns. So do

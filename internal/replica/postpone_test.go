@@ -13,7 +13,7 @@ func TestACheckpointWaitsOnlyIfItIsLargeAndARestartWouldBeQuick(t *testing.T) {
 		applying              float64
 		want                  bool
 	}{
-		{15, 256, 1, false}, {300, 2048, 14, true}, {300, 2048, 15, false}, {1200, 1024, 4, false}, {300, 11000, 2, false},
+		{15, 256, 1, false}, {300, 2048, 9, true}, {300, 2048, 10, false}, {1200, 1024, 4, false}, {300, 11000, 2, false},
 	} {
 		unsaved := vsr.Unsaved{CheckpointBytes: c.checkpointMiB << 20, LogBytes: c.logMiB << 20}
 		if got := (Postponement{}).withDefaults().allows(unsaved, c.applying); got != c.want {
