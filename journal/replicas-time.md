@@ -80,7 +80,7 @@ The sort now begins at the first byte that differs, and stops once a topic is al
 | Writing an item's ops in place | 73.4 ns a topic in a merge, against 73.5. |
 | Giving SHA-256 a padded block, and reading its state | 75 ns a key against 100, of which the block takes 55. It would rely on the layout of that state, for half a per cent. |
 | Sorting 32 MiB at once while nobody searches, which saves a merge | Not built: 2% (est.), and the first narrow read would scan eight times as much. |
-| No decoding ahead on a backup that keeps up | Committed and reverted. It was not timed by itself. It draws one random number less in the simulator, and three stories then fail: `TestAnMQTTGatewayWhoseHeldRecordsAreKeptFreesAFullDisk`, `TestASiteThatLosesLargePacketsInAShortageIsLeftInTime` and `TestARestartedEdgeTellsAValveThatItMayHaveMissedACommand`. Those may be weaknesses that other seeds would show. They were not traced. |
+| No decoding ahead on a backup that keeps up | Committed and reverted. It was not timed by itself. It draws one random number less in the simulator, and three stories then fail: `TestAnMQTTGatewayWhoseHeldRecordsAreKeptFreesAFullDisk`, `TestASiteThatLosesLargePacketsInAShortageIsLeftInTime` and `TestARestartedEdgeTellsAValveThatItMayHaveMissedACommand`. The first story was wrong, and has been mended. The others were not traced, and may be weaknesses that other seeds would show. |
 
 ## Confirmations are screened, not appraised
 
@@ -98,3 +98,5 @@ These are three alternating runs of the command above, for 6 s each. They includ
 | the p99, ms | 25, 22, 21 | 18, 18, 19 |
 
 That is a quarter less, and not a half. What stands in the way at the replicas is applying, and then the other rows of the first table.
+
+On a busy machine, in drills of 2,000 writes a second that took turns, a frozen primary stopped writes for 152, 154 and 144 ms, against 144, 160 and 156 in 0.6.0. A killed one made no gap over 32 ms in either.
