@@ -99,3 +99,22 @@ func TestAnEarlierOverflowDoesNotMakeAWrongChecksumCount(t *testing.T) {
 		t.Error("the next overflow went unnoticed")
 	}
 }
+
+func TestWhatARestHasGatheredIsNoBacklog(t *testing.T) {
+	for each, backlog := range map[int]bool{patientCount/4 - 3: false, 3 * batchSize: true} {
+		d := newDoor()
+		d.commands = new(Commands)
+		for range 4 {
+			gateway := openSocket(t, d)
+			for range each {
+				_, _ = gateway.Write([]byte("nonsense"))
+			}
+		}
+		read := 0
+		r := d.newReader(d.sockets, func(in *intake) *intake { read, in.count = read+in.count, 0; return in })
+		if behind := r.turn(0) > 0; behind != backlog || !backlog && read != 4*each {
+			t.Errorf("with %d datagrams at each of four sockets, a turn read %d, and was behind: %v", each, read, behind)
+		}
+		d.Close()
+	}
+}

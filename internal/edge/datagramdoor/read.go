@@ -137,7 +137,7 @@ func (d *Door) newReader(sockets []*socket, pass func(*intake) *intake) *reader 
 	return r
 }
 
-// turn waits for input for so many milliseconds, or without limit if that is negative. It takes up to
+// turn waits for input for so many milliseconds, or without limit if that is negative. It takes about
 // a batch from each socket, and rests if that was all. It returns for how long input has been left waiting.
 func (r *reader) turn(timeout int) (behind time.Duration) {
 	if !r.expecting && !r.waiter.await(r.polled, timeout) {
@@ -146,6 +146,10 @@ func (r *reader) turn(timeout int) (behind time.Duration) {
 	began, total, drained := time.Now(), 0, true
 	for i, s := range r.sockets {
 		if r.expecting || r.polled[i].Revents != 0 {
+			total += r.door.fill(r.in, s)
+		}
+		if r.in.count == batchSize && len(r.sockets) > 1 && total < gatheredAtMost { // it may have been full of other sockets' datagrams
+			r.passOn()
 			total += r.door.fill(r.in, s)
 		}
 		if r.in.count == batchSize {

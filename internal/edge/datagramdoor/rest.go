@@ -7,11 +7,14 @@ import (
 )
 
 // A busy reader rests until about gatherCount datagrams should have come, since waking it costs more than
-// several of them do. It may rest for as long as their writes would wait for others at the uplink anyway.
+// several of them do. Patient writes would wait for others at the uplink anyway, so it may rest that long, for patientCount.
 // If some sender is in a hurry, it rests for at most maxGather, the uplink's leeway, and
 // gatherPerGateway for each gateway that the edge knows, since a few would only be waiting for it.
 const (
-	gatherCount      = 48
+	gatherCount  = 48
+	patientCount = 2 * batchSize
+	// A turn that brings up to gatheredAtMost has only found what a rest gathered, and is no sign of a backlog.
+	gatheredAtMost   = 3 * batchSize
 	gatherPerGateway = 500 * time.Nanosecond
 	maxGather        = time.Millisecond
 	// A rest is not worth taking if it is shorter than minRest, or fewer than minGathered datagrams would come.
@@ -41,7 +44,7 @@ func (d *Door) rest(gap, worked time.Duration) time.Duration {
 		patience = min(patience, time.Duration(c.patience.Load()))
 	}
 	if patience > 0 && minGathered*gap <= patience {
-		return max(min(gatherCount*gap, patience)-worked, timerStep)
+		return max(min(patientCount*gap, patience)-worked, timerStep)
 	}
 	rest := min(gatherCount*gap, maxGather, time.Duration(gateways)*gatherPerGateway, time.Duration(leeway)) - worked
 	if rest < minRest || minGathered*gap > maxGather {

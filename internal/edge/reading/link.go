@@ -92,6 +92,7 @@ func (l *link) read(conn *tls.Conn) error {
 		}
 		var frame []byte
 		if size >= largeFrame && !l.id.Feed {
+			procs.Raise() // such a reader is far behind, and keeps more than one processor busy
 			frame = spare.Grow(*r.buffers.Get(), size)[:size]
 		} else {
 			frame = make([]byte, size)
