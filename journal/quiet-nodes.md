@@ -68,3 +68,5 @@ The prototype with the kernel's timers ends at commit `c7d7866b`. It is in the h
 1. Fewer messages between idle replicas. Six of the nine connections to a peer carry nothing but pulses. Beats between backups could be rarer while both hear the primary. Both bear on the detection of failures.
 2. Ticks only when a core has a timer due. The cores now infer starvation from late ticks, so they would have to be told the period.
 3. `GOMAXPROCS` that follows the load. Each change stops the world, a read of a slow disk holds one of the few processors until the monitoring thread takes it back, and the edge sizes its pools by that number.
+
+The last of these was [built later](few-processors.md).
