@@ -61,6 +61,21 @@ so nearly every entry had a newcomer. Any fleet that grows by one gateway in 300
 
 `PassOne` shares the decision with `Register`, and repeats its effects for the plainest case. That is logic written twice, for a quarter of the lane's time. A test requires the same answers, snapshots and digests from both ways.
 
+## Results
+
+`9cc0fc74` and `4d031774` ran in turn on an idle machine of 32 cores, with logs in memory. The commands are in [performance](../docs/performance.md). The later commit also has other work, such as postponed checkpoints and cheaper edges. The lane's time is the figure that belongs to this change.
+
+| | before | window 1 | window 16 | aim |
+|---|---|---|---|---|
+| a group's highest rate, thousands/s | 548, 662, 740 | 1,221, 1,323, 1,253 | 1,177, 1,103, 1,264 | twice |
+| the lane's µs a write at that rate | 1.70, 1.50, 1.34 | 0.81, 0.75, 0.79 | 0.82, 0.90, 0.78 | |
+| the worst second's p99 at 700,000/s, ms | 830, 414 | 37, 111 | 98 | 30 |
+| the same at 1,200,000/s | | 1,565, 297, 818 | | 60 |
+| servers' µs a write at 200,000/s; of which the replicas' | 56.4; 32.4 | 40.8; 24.2 | 44.4; 22.3 | half |
+
+**Every aim is missed.** The medians are 1.9 and 1.8 times the old rate. At 700,000/s the seconds between the first and the last had 13 to 35 ms. The first probably pays for the newcomers that close the latch; the last was not traced. 1,200,000/s is the lane's limit, so it has no room to catch up.
+Below its limit the lane takes 1.2 µs a write, probably because an entry that need not wait is neither decoded ahead nor scouted.
+
 ## What was not kept
 
 Three real replicas on the idle machine, before `PassOne`. Its host's other tenants moved one build between 1.07 and 1.19 µs, and later to 1.35, so only large differences would show.
