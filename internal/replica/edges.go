@@ -10,7 +10,7 @@ import (
 	"corvale.example/harrowgate/internal/replica/grant"
 )
 
-// stateEvery is the longest that an edge goes without a State frame.
+// stateEvery is the longest that an edge goes without a State frame, unless its link is quiet.
 const stateEvery = 20 * time.Millisecond
 
 // vouchFor is how long after its last beat a backup tells edges that the primary works. A busy
@@ -31,6 +31,7 @@ type Edge struct {
 	firstHeard  wire.Commit // what it had heard of before this link
 	fitness     fitness
 	path        pathTests
+	quiet       quiet
 	revocations wire.Commit // it has those through this commit number
 	recalled    int         // and so many of Node.recalled
 	behind      bool        // it lacks too many to be sent at once
@@ -139,20 +140,25 @@ func (n *Node) announce() {
 		s.leaderless = status.Primary < 0 || status.Unheard > vouchFor
 	}
 	for _, e := range s.list {
-		n.tell(e)
-		n.tellCopyCount(e)
+		copies := wire.CopyCount{Received: e.copies.received, Wanted: n.vsr.WantsCopies()}
+		if spared := n.tellUnless(e, func(m wire.State) bool { return e.quiet.spares(n.host.Now(), linkNews{m, copies}) }); !spared {
+			n.tellCopyCount(e)
+		}
 		s.reportPathIfDue(n.host.Now(), e)
 	}
 }
 
 // tell sends an edge the revocations that it lacks, and then the state.
-func (n *Node) tell(e *Edge) {
+func (n *Node) tell(e *Edge) { n.tellUnless(e, func(wire.State) bool { return false }) }
+
+// tellUnless is tell, but leaves out a state that spare accepts.
+func (n *Node) tellUnless(e *Edge, spare func(wire.State) bool) (spared bool) {
 	if e.speaks < n.Format() {
-		return // the silence makes it connect again, and then it is refused
+		return false // the silence makes it connect again, and then it is refused
 	}
 	a, s, now := &n.applied, &n.edges, n.host.Now()
 	if n.tellSplits(e); !n.informed(e) {
-		return
+		return false
 	}
 	r := n.role()
 	r.primary = r.primary && !r.awaitsBackup
@@ -178,8 +184,11 @@ func (n *Node) tell(e *Edge) {
 	case n.standing(0).Overdraft < budget.PriorityShare:
 		m.PriorityCredits = s.priority.share(now, e, s.list, a.Room.Available)
 	}
-	e.send(m.Append(make([]byte, 0, 64)))
+	if spared = spare(m); !spared {
+		e.send(m.Append(make([]byte, 0, 64)))
+	}
 	n.tellLineup(e, r.serving)
+	return spared
 }
 
 // answer sends an Answers frame. When slots are scarce fresh credits go first,
