@@ -31,7 +31,7 @@ typedef enum {
     HG_ERR_FLASH,        /* the client has stopped: call hg_close, and hg_open again */
     HG_ERR_BUSY,         /* the write before has no outcome yet, or its outcome has not been polled */
     HG_ERR_TOPIC,        /* it must be 1 to 255 bytes of UTF-8, without control characters */
-    HG_ERR_TOO_LARGE,    /* for the write buffer, or for the cluster */
+    HG_ERR_TOO_LARGE,    /* for the write buffer or the cluster; from hg_open, the pending write is */
     /* The rest come only with HG_EVENT_TROUBLE. The client keeps trying. */
     HG_ERR_UNREACHABLE,    /* a connection to an edge has failed */
     HG_ERR_REJECTED,       /* an edge and the device do not accept each other's certificates */

@@ -1,6 +1,7 @@
 /* What a device supplies to the library. README.md, "Port it", goes through each function.
  *
  * The library calls these only from within its own functions, and none of them may call the library.
+ * Copy any bytes that you need after a call has returned.
  * An edge is named by its index, from 0 to hg_config.edge_count - 1; the platform knows the addresses. */
 #ifndef HARROWGATE_PLATFORM_H
 #define HARROWGATE_PLATFORM_H
@@ -23,7 +24,7 @@ extern "C" {
 #define HG_LINES 3     /* plain TCP connections, with HG_WAKE_BY_TCP */
 
 /* Flash is programmed in aligned multiples of this, each at most once between erases. It may be 16, 32 or 64.
- */
+ * One program has up to 64 bytes. It stays within a sector, but may cross the end of a physical page. */
 #ifndef HG_FLASH_UNIT
 #define HG_FLASH_UNIT 16
 #endif
@@ -62,7 +63,8 @@ typedef struct {
     bool (*gcm_open)(void *context, const uint8_t key[HG_KEY_SIZE], const uint8_t nonce[HG_NONCE_SIZE],
                      hg_bytes additional, uint8_t *text, size_t size);
 
-    /* Two or more sectors, addressed from 0. An erased byte reads as 0xff. */
+    /* Two or more sectors, addressed from 0, whose size is a multiple of HG_FLASH_UNIT. An erased byte reads
+     * as 0xff. New flash need not be erased. Each call returns whether it has worked, once it is over. */
     uint32_t sector_size, sector_count;
     bool (*flash_read)(void *context, uint32_t address, uint8_t *out, size_t size);
     bool (*flash_program)(void *context, uint32_t address, hg_bytes data);
