@@ -65,9 +65,10 @@ The price: a replica's disk and read access to the store open the archive. Older
 |---|---|
 | Simulator | The cache's livelock. A reader of recent time asked the store, to learn whether any record had no time. |
 | Simulator and processes | The last volume has a few entries above the local floor. Reading them from there made idle listeners wait for a store that hung. |
+| A tester | A read from a recent time of a prefix whose newest record was archived waited for the store. |
 | Simulator | A Go consumer that had agreed to skip could spread over several connections before the answer, forget that, and be told of the loss again. That needs no archive. |
 
-The simulator's disks have at least 96 KiB in this theme. On 48 KiB, three checkpoints with seventy volumes of 1,000 bytes filled the disk. A real volume is a sixteenth of the budget, so only a budget under 32 MiB could meet that, with tens of gigabytes archived.
+The simulator's disks have at least 96 KiB in this theme. On 48 KiB, three checkpoints with seventy volumes of 1,000 bytes filled the disk, and a long run can still fill 96 KiB so. A real volume is a sixteenth of the budget, so only a budget under 32 MiB could meet that, with tens of gigabytes archived.
 Its cache grows with the pipeline, since a read needs all the log between an entry and its verdicts at once. A real replica has at least 85 MiB for that.
 
 ## Measurements
@@ -80,11 +81,21 @@ Its cache grows with the pipeline, since a read needs all the log between an ent
 | A drill of 600 gateways for 60 s on five replicas of 64 MiB. Its consumer starts at 48 s, replicas are killed seven times, and SeaweedFS hangs or refuses for 6 s in each 18. | The audit of 70,942 records passed, and 87 MiB had moved by 44 s. A script played the faults beside `drill --dir`. It ran once. |
 | Thirty days at 200,000 writes/s, as a made-up list | 7,543 volumes take 1.24 MB of state. |
 
+No target of speed has been measured: the quiet machine had no S3 server, and a second turn on it did not come.
+
+At `3ebbda38`, 4 of 3,130 seeds failed, with `-focus archive,THEME -replay SEED`:
+
+| theme and seed | cause |
+|---|---|
+| `mqtt` 4057 and 4076 | O10. By reading, the salvage retires a stale MQTT position that the oracle's state has yet to retire. In 4057 no volume was proved. Not confirmed. |
+| `kafka` 4035 | Checkpoints with 91 tiny volumes filled the disk. The model's volumes should grow with their number. |
+| `salvage` 4034 | A gateway with a lease of 150 ms and 15% loss waits 10 s. Not traced. |
+
 ## What remains
 
 In order. Nothing here is begun.
 
-1. **An independent check.** Nobody but the author has tested this. One process test takes every kind of reader through the archive, but only `consume` also through a split and a restore.
+1. **An independent check.** A tester had it for a quarter of an hour. One process test takes every kind of reader through the archive, but only `consume` also through a split and a restore.
 2. **That drill as a scenario,** so that CI runs it. Scenarios have no key for an archive or its faults.
 3. **The targets that are not measured above:** other ways out at 60% of their rate; 10,000 returning gateways in 10 s; a store that hangs for 60 s under load; thirty days of volumes.
 4. **Turns in the cache's queue.** Requests go in order of arrival, so a wide reader can delay gateways, and one store that hangs can use all 64 requests.

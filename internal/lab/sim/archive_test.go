@@ -93,6 +93,8 @@ func TestAnArchiveThatHangsHoldsUpOnlyTheReadersOfItsRecords(t *testing.T) {
 	t.Parallel()
 	for _, least := range []time.Duration{0, time.Hour} {
 		withArchive(t, least, func(w *World, a *archive) {
+			w.stored("b/1")
+			w.fillArchive(archiveBudget)
 			w.runFor(time.Minute) // so that the caches are empty
 			m, local := w.machines[(w.primary().index+1)%len(w.machines)], w.oracle.reference.LocalFloor()+1
 			a.store.hungUntil = w.now + 10*time.Second
@@ -105,6 +107,7 @@ func TestAnArchiveThatHangsHoldsUpOnlyTheReadersOfItsRecords(t *testing.T) {
 				"a reader of the disks":   {After: local},
 				"an idle listener":        {Prefix: []byte("idle/"), After: w.oracle.records[0].commit},
 				"a reader of recent time": {Since: w.wall().Add(-time.Second).UnixNano()},
+				"a quiet prefix's lately": {Since: w.wall().Add(-time.Second).UnixNano(), Prefix: []byte("b/")},
 			} {
 				answer, took := w.ask(m, request)
 				w.expect(answer.Result == wire.OK && answer.Through > local && took < 20*ms, fmt.Sprintf("%s is served at once, not in %v with %v", what, took, answer.Result))

@@ -16,6 +16,7 @@ type Archive interface {
 
 // passQuiet takes a query over the archive's stretches that have no record of its prefix.
 // If the last such record is in the archive, it ends the query there, so that the next passes the rest.
+// A read from a time keeps its end, since only whole volumes can be passed by their dates.
 func (q *Query) passQuiet(v *View) {
 	a := &q.Answer
 	if a.Through >= v.Local || v.Ledger == nil {
@@ -32,7 +33,7 @@ func (q *Query) passQuiet(v *View) {
 	if quiet = min(quiet, q.end); !v.Skips.Holds(quiet) {
 		a.Through = max(a.Through, quiet)
 	}
-	if a.Through < last && last < v.Local && !v.Skips.Holds(last) {
+	if q.Since <= 0 && a.Through < last && last < v.Local && !v.Skips.Holds(last) {
 		q.end = min(q.end, last)
 	}
 }
