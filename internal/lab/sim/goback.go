@@ -120,9 +120,7 @@ func (g *goingBack) finish(cancel bool) {
 	w.commit(broker.AppendRemake(nil, broker.Name{Name: "newer", Owner: "auditor"}))
 	w.churn(20)
 	g.disturb()
-	if still := g.read(auditor); len(still.records) != len(restored.records) {
-		w.failf("O13: a successor had %d records from before its salvage, and has %d, though the restore is unfinished", len(restored.records), len(still.records))
-	}
+	g.checkNothingReleased(restored, g.read(auditor))
 	w.commit(broker.AppendConfigure(nil, broker.Limits{}, broker.FieldMaxAge|broker.FieldMaxBytes))
 	if listens && len(restored.records) > 0 {
 		for _, e := range w.edges {
@@ -145,6 +143,21 @@ func (g *goingBack) finish(cancel bool) {
 		}
 		return ""
 	})
+}
+
+// checkNothingReleased compares two readings of an unfinished restore. What the parent had released is served only until its entries are deleted.
+func (g *goingBack) checkNothingReleased(first, later reading) {
+	for _, commit := range slices.Sorted(maps.Keys(later.records)) {
+		if _, had := first.records[commit]; !had {
+			g.w.failf("O13: a successor has record %d, which it did not serve before", commit)
+		}
+	}
+	for _, commit := range slices.Sorted(maps.Keys(first.records)) {
+		same := g.parent.between(nil, commit-1, commit)
+		if _, has := later.records[commit]; !has && (commit > first.floor || len(same) != 1 || !same[0].read) {
+			g.w.failf("O13: a successor has lost record %d from before its salvage, though the restore is unfinished", commit)
+		}
+	}
 }
 
 func (w *World) primaryLineage() broker.Lineage {
@@ -208,6 +221,7 @@ func (g *goingBack) checkDecision(heard, kept reading, cancel bool) {
 
 // A reading is what a reader got of the records from before the salvage.
 type reading struct {
+	floor    wire.Commit
 	records  map[wire.Commit]wire.Record
 	views    map[wire.Commit]wire.ViewID
 	released bool // it was told that it had missed some
@@ -225,7 +239,7 @@ func (g *goingBack) read(id edge.Identity) reading {
 				r.views[record.Commit] = d.View
 			}
 		}
-		place, r.released = d.Place(), r.released || d.Released
+		place, r.released, r.floor = d.Place(), r.released || d.Released, max(r.floor, d.Floor)
 	}
 	return r
 }
