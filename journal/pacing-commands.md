@@ -40,6 +40,9 @@ In the bad run at 20 ms one edge's rate rose from 30,000 to 115,000 in under a s
 The first gate for parts raised its inflow by 20% in each tick while the queue was short. When the feed paused for 300 ms, it reached twelve times the rate, and the queue 2.5 s. The feed's lag now counts as backlog, and growth is slow once there has been any.
 That gate also let the edge with the shortest queue give its own senders nearly everything. Each command is now held back by its own line, which all edges serve equally.
 
+With those changes, a command by `Collect` took about 12 datagrams and not 15. [The figures](../docs/performance.md#commands-backups-and-large-tables) narrowly miss most targets: the edges are then 75% busy, so only a cheaper command gains both on time and on other writes.
+`drill shed-load --scale 0.25`, of separate writes and with its primary killed, had them heard within 0.7 s at p99, and stored within 1.8 s.
+
 ## The short exchange
 
 | exchange by UDP | datagrams | sent by edges | heard after |
@@ -66,3 +69,13 @@ So replies leave by further sockets on the same port, to which the kernel's stee
 
 Refused replies are offered again newest first. A prototype that sent the oldest first had a p99 of 27 to 31 s in `bench/packets`: every reply was late, so every gateway repeated.
 A driver's drops are still not reported, so the counters and the spreading of bursts stay for those.
+
+**It has not been shown to help the p99.** Six runs of `bench/packets` at once, on five cores each, which left them short of processors:
+
+| alarms | p50, in s | p99, in s |
+|---|---|---|
+| 0.6.0 | 0.9, 0.9, 0.9, 1.1, 1.2, 1.3 | 2.8, 2.8, 3.3, 4.0, 4.1, 4.5 |
+| `ea16a368` | 0.1, 0.5, 0.6, 0.7, 0.8, 0.9 | 1.1, 3.8, 4.0, 4.7, 4.7, 5.8 |
+
+One run alone, on a busy machine, had a p99 of 1.9 s. The target is a median of 1.5. The builds differ in much else, and the cause of the tail is not traced.
+Unlike the prototype, fresh replies go straight to the interface, and one that is refused is dropped after 4 s.
