@@ -113,7 +113,7 @@ func TestEveryReaderGetsRecordsThatOnlyAnEncryptedArchiveHas(t *testing.T) {
 	bridge := a.issue("bridge", pki.RoleConsumer)
 	subscriber := a.connectMQTT(bridge, 0)
 	subscriber.ask(subscriber.Subscribe(1, 1, "meters/5/#"), mqtt.SubAck)
-	subscriber.leave()
+	a.must(subscriber.Close()) // its first records may already be on their way
 	later := len(a.readings)
 	a.outgrowDisks()
 	a.awaitStatus("has the only copy")
