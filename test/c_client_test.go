@@ -212,6 +212,44 @@ func TestTheCMeterStoresLinesOfAnySizeAndNamesWhatIsWrong(t *testing.T) {
 	})
 }
 
+func TestTheCMeterResumesOnlyTheInputThatItWasGiven(t *testing.T) {
+	d := startCalm(t, local.Options{Replicas: 3, Edges: 1}).cDevice(cmeter.BuildSanitized(t, cmeter.OpenSSL), "m")
+	withTopic := func(topic string, flags ...string) []string {
+		args := d.args(flags...)
+		return append(args[:len(args)-1], topic)
+	}
+	first := strings.Fields(d.stores("a\nb\n"))
+	for _, other := range listOf("x\nb\nc\n", "ab\n\nc\n", "x\n") {
+		d.fails(other, d.args("--resume"), "without --resume")
+	}
+	d.fails("a\nb\nc\n", withTopic("meters/m/other", "--resume"), "without --resume")
+	if again := strings.Fields(d.stores("a\nb\nc\n", "--resume")); len(again) != 2 || again[0] != first[1] {
+		t.Errorf("the meter has printed %q, and then %q", first, again)
+	}
+	d.expectStored("a", "b", "c")
+
+	// A line that was not stored counts against each later run on that input. Here the credential gains the right.
+	d.fails("1\n", withTopic("other"), "no right to the topic")
+	wider := d.cDevice(d.program, "m", "--topics", "other")
+	resume := withTopic("other", "--resume", "--credential", wider.file("pem"))
+	d.fails("1\n2\n", resume, "refused")
+	d.fails("1\n2\n3\n", resume, "an earlier line")
+	d.awaitPayloads("other", "2\n3\n")
+}
+
+func TestTheCMeterIgnoresTheWallClock(t *testing.T) {
+	programs := cmeter.Build(t, cmeter.OpenSSL)
+	d := startCalm(t, local.Options{Replicas: 3, Edges: 1}).cDevice(filepath.Join(programs, "meter"), "m", "--lifetime", "3000d")
+	years := listOf("0", "6", "0", "-6", "0") // the edges' certificates last five
+	for _, off := range years {
+		env := listOf("env", "LD_PRELOAD="+filepath.Join(programs, "wrong_clock.so"), "WRONG_CLOCK_YEARS="+off)
+		if out, err := d.once(off+"\n", slices.Concat(env, d.args("--timeout", fmt.Sprint(int(localtest.Patience.Seconds()))))); err != nil {
+			t.Fatalf("with a clock that is %s years off, the meter has failed with %v:\n%s", off, err, out)
+		}
+	}
+	d.expectStored(years...)
+}
+
 func TestTheCMeterWritesByDatagramAfterARebootAndByTLSWhereUDPIsBlocked(t *testing.T) {
 	onEachTLSLibrary(t, func(t *testing.T, program string) {
 		c := startCalm(t, local.Options{Replicas: 3})

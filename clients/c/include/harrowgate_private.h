@@ -113,6 +113,7 @@ typedef struct {
     uint8_t misses;       /* timeouts of datagrams in a row */
 
     /* Not saved. */
+    bool date_lags; /* by however long the timer has stood still, until an edge states it */
     uint8_t stride; /* from one edge to the next */
     uint8_t probes;
     uint64_t probe_at; /* when to try whether datagrams pass again */

@@ -19,6 +19,7 @@ uint32_t hg_date(const hg_client *c) {
 
 void hg_set_date(hg_client *c, uint32_t date) {
     c->link.date_offset = ((uint64_t)date * HG_SECOND - c->now) | 1; /* so it is not 0 */
+    c->link.date_lags = false;
 }
 
 bool hg_is_date_due(hg_client *c, uint32_t date) {

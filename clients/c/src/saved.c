@@ -198,6 +198,7 @@ hg_status hg_load(hg_client *c) {
             hg_set_date(
                 c, (uint32_t)((saved_at + c->link.date_offset) / HG_SECOND)); /* it is no earlier than that */
         }
+        c->link.date_lags = true;
         c->writer.voucher_until = 0;
     }
     return c->writer.write.outcome == HG_PENDING ? load_write(c, newest[HG_RECORD_STATE]) : HG_OK;

@@ -159,11 +159,13 @@ void hg_stream_receive(hg_client *c) {
     hg_wake_at(c, c->now);
 }
 
-/* A device that has no ticket gets one with its next errand, unless it needs one in order to be woken. */
+/* A device that has no ticket gets one with its next errand, unless it needs one in order to be woken. Over
+ * TLS, only a ticket tells the date. */
 static bool wants_ticket(hg_client *c) {
     bool wanted = hg_stream_is_open(c) || hg_posts_count(c) > 0;
     if (c->pass.ticket_size > 0) {
-        wanted = c->datagrams.doubted || hg_is_date_due(c, c->pass.renew);
+        wanted = c->datagrams.doubted || (c->link.date_lags && hg_stream_is_open(c)) ||
+                 hg_is_date_due(c, c->pass.renew);
     }
     return wanted && hg_is_due(c, c->stream.ask_at);
 }

@@ -256,7 +256,7 @@ void hg_writer_take(hg_client *c, const hg_answer *answer) {
     if ((granted || ended) && answer->commit != 0) {
         c->seen = hg_max(answer->commit, answer->session); /* it falls if history has been lost */
     }
-    if (granted) {
+    if (granted || ended) {
         hg_reader_hear(c, answer->newest != 0 ? answer->newest : HG_NEWEST_UNKNOWN);
     }
     if (!granted && !ended) {

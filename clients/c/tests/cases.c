@@ -82,6 +82,20 @@ static void a_write_after_a_salvage_is_stored_unless_it_was_repeated_in_a_silenc
     }
 }
 
+static void a_write_whose_first_answer_is_lost_still_brings_a_command(void) {
+    begin(__func__, HG_WAKE_BY_WRITES, true, true);
+    write_reading(HG_STORED);
+    cluster_add_command(8, 0);
+    device_publish(190);
+    while (w.runs[d.taken] == 0) {
+        device_run_for(1);
+    }
+    cluster_evict(); /* so the repeat is stale, with a receipt */
+    device_boot();
+    device_run_for(20 * HG_SECOND);
+    CHECK(d.outcomes[d.taken] == HG_STORED && w.commands[0].run);
+}
+
 static void two_dead_edges_do_not_delay_a_command(void) {
     for (unsigned variant = 0; variant < 2 * HG_LINES; variant++) {
         begin(__func__, variant % 2 ? HG_WAKE_BY_UDP : HG_WAKE_BY_TCP, true, true);
@@ -201,6 +215,17 @@ static void a_device_without_a_ticket_writes_and_renews(void) {
     for (int day = 0; day < CERTIFICATE_DAYS; day += 5) {
         device_boot();
         CHECK(write_reading(HG_STORED) == 0);
+        sleep_for(5 * DAY);
+    }
+    CHECK(w.renewals == 1);
+}
+
+static void a_device_with_neither_a_clock_nor_udp_renews(void) {
+    begin(__func__, HG_WAKE_BY_WRITES, false, false);
+    w.faults.udp_blocked = true;
+    for (int day = 0; day < CERTIFICATE_DAYS; day += 5) {
+        device_boot();
+        write_reading(HG_STORED);
         sleep_for(5 * DAY);
     }
     CHECK(w.renewals == 1);
@@ -335,6 +360,7 @@ int main(void) {
     a_device_that_has_lost_its_clock_asks_first();
     a_write_that_was_never_sent_is_not_unknown();
     a_write_after_a_salvage_is_stored_unless_it_was_repeated_in_a_silence();
+    a_write_whose_first_answer_is_lost_still_brings_a_command();
     two_dead_edges_do_not_delay_a_command();
     a_lead_brings_a_command_in_half_a_round_trip();
     an_edge_s_certificate_is_judged_by_a_date_that_can_be_believed();
@@ -344,6 +370,7 @@ int main(void) {
     a_hint_after_a_long_outage_is_followed_at_once();
     a_certificate_is_renewed_in_the_fifth_sixth_of_its_life();
     a_device_without_a_ticket_writes_and_renews();
+    a_device_with_neither_a_clock_nor_udp_renews();
     a_ticket_without_prefixes_still_serves_for_writing();
     a_renewal_may_change_nothing_but_its_dates();
     a_certificate_s_end_is_read_in_any_month();

@@ -23,11 +23,11 @@ $(BUILD)/vectors: tests/vectors.c $(BUILD)/vectors.inc $(BUILD)/libharrowgate.a
 $(BUILD)/port-vectors: tests/vectors.c $(BUILD)/vectors.inc $(LIBRARIES)
 	$(COMPILE) -I$(BUILD) $(POSIX) -DWITH_PORT $(LDFLAGS) -o $@ $< $(LIBRARIES) $(TLS_LIBS)
 
-# The Go tests run these two against real clusters.
+# The Go tests run these against real clusters.
 $(BUILD)/tests/month.o: EXTRA = $(POSIX)
 $(BUILD)/month: $(BUILD)/tests/month.o $(LIBRARIES)
 	$(LINK) $(TLS_LIBS)
-$(BUILD)/power_cut.so: tests/power_cut.c
+$(BUILD)/%.so: tests/%.c
 	@mkdir -p $(@D)
 	$(COMPILE) $(POSIX) -shared -fPIC -o $@ $<
 

@@ -27,10 +27,10 @@ const (
 // before GCC 13 fails at random in a position-independent program, where Linux randomizes 32 bits of addresses.
 const sanitizers = "CFLAGS=-O1 -g -fsanitize=address,undefined -fno-sanitize-recover=all -fno-pie -no-pie"
 
-// Build returns the folder that has meter, month and power_cut.so, built from this source. It skips the test if they cannot be built here.
+// Build returns the folder that has meter, month, power_cut.so and wrong_clock.so, built from this source. It skips the test if they cannot be built here.
 func Build(t testing.TB, library string) string {
 	t.Helper()
-	return build(t, library, "plain", "meter month power_cut.so")
+	return build(t, library, "plain", "meter month power_cut.so wrong_clock.so")
 }
 
 // BuildSanitized returns the path of a meter that has the address and undefined-behaviour sanitizers.

@@ -6,6 +6,15 @@
 #include <string.h>
 #include <unistd.h>
 
+/* FNV-1a, with the size last, so that it tells where each line ends. */
+uint64_t extend_hash(uint64_t hash, hg_bytes bytes) {
+    const uint64_t prime = UINT64_C(0x100000001b3), spreader = UINT64_C(0x9e3779b97f4a7c15);
+    for (size_t i = 0; i < bytes.size; i++) {
+        hash = (hash ^ bytes.data[i]) * prime;
+    }
+    return (hash + bytes.size + 1) * spreader;
+}
+
 bool read_more(lines *in) {
     memmove(in->buffer, in->buffer + in->start, in->end - in->start);
     in->end -= in->start;
@@ -46,5 +55,6 @@ line_result take_line(lines *in, bool hex, hg_bytes *line) {
         return LINE_NOT_HEX;
     }
     *line = (hg_bytes){text, size};
+    in->hash = extend_hash(in->hash, *line);
     return LINE_TAKEN;
 }

@@ -55,15 +55,16 @@ static int take_outcome(meter *m, hg_write write) {
     if (m->inherited) {
         m->inherited = false;
         (void)fprintf(stderr, "meter: the last run's line %" PRIu64 " is %s, commit %" PRIu64 "\n",
-                      write.label, outcome_name(write.outcome), write.commit);
+                      LINE_OF(write.label), outcome_name(write.outcome), write.commit);
         return RUNNING;
     }
     if (write.outcome == HG_REFUSED) {
-        fail_at_line(write.label, write.cause == HG_CAUSE_NO_RIGHT
-                                      ? "the credential has no right to the topic"
-                                      : "the cluster has refused it");
+        fail_at_line(LINE_OF(write.label), write.cause == HG_CAUSE_NO_RIGHT
+                                               ? "the credential has no right to the topic"
+                                               : "the cluster has refused it");
     } else if (write.outcome == HG_UNKNOWN) {
-        fail_at_line(write.label, "it was stored at most once, but the cluster cannot tell whether it was");
+        fail_at_line(LINE_OF(write.label),
+                     "it was stored at most once, but the cluster cannot tell whether it was");
     }
     return print_write(&m->options, write) ? RUNNING : fail("standard output", strerror(errno));
 }
@@ -87,7 +88,7 @@ static int take_trouble(meter *m, hg_status trouble) {
 static int take_event(meter *m, const hg_event *event) {
     switch (event->type) {
     case HG_EVENT_OUTCOME:
-        return take_outcome(m, event->write);
+        return m->input.number < m->skip ? RUNNING : take_outcome(m, event->write); /* or resume does */
     case HG_EVENT_TROUBLE:
         return take_trouble(m, event->trouble);
     case HG_EVENT_RENEWED:
@@ -106,12 +107,33 @@ static int take_event(meter *m, const hg_event *event) {
     }
 }
 
+static int refuse_to_resume(meter *m) {
+    m->inherited = true;
+    take_outcome(m, hg_last_write(&m->client));
+    return fail(
+        "--resume",
+        "the last line that was taken is of another input or topic; if this input is new, run it without --resume");
+}
+
+/* Follows the last of the lines that an earlier run has taken. */
+static int resume(meter *m) {
+    hg_write last = hg_last_write(&m->client);
+    if (((last.label ^ m->input.hash) & HASH_BITS) != 0) {
+        return refuse_to_resume(m);
+    }
+    if (last.label & EARLIER_FAILURE) {
+        m->all_stored = false;
+        fail("--resume", "an earlier line has not been stored");
+    }
+    return take_outcome(m, last);
+}
+
 static int publish_next(meter *m, uint64_t wake_at) {
     hg_bytes line;
     line_result result = LINE_TAKEN;
     do {
         result = take_line(&m->input, m->options.hex, &line);
-    } while (result == LINE_TAKEN && m->input.number <= m->skip);
+    } while (result == LINE_TAKEN && m->input.number < m->skip);
     m->began = now(m);
     switch (result) {
     case LINE_AWAITED:
@@ -121,8 +143,7 @@ static int publish_next(meter *m, uint64_t wake_at) {
         return RUNNING;
     case LINES_ENDED:
         m->finishing = true;
-        return m->input.number >= m->skip ? RUNNING
-                                          : fail("--resume", "the input is shorter than the last run's");
+        return m->input.number >= m->skip ? RUNNING : refuse_to_resume(m);
     case LINE_TOO_LONG:
         return fail_at_line(m->input.number, hg_describe(HG_ERR_TOO_LARGE));
     case LINE_NOT_HEX:
@@ -130,7 +151,14 @@ static int publish_next(meter *m, uint64_t wake_at) {
     default:
         break;
     }
-    hg_status status = hg_publish(&m->client, m->input.number, m->options.topic, line.data, line.size);
+    if (m->input.number == m->skip) {
+        return resume(m);
+    }
+    if (m->input.number > UINT32_MAX) {
+        return fail_at_line(m->input.number, "the input has too many lines");
+    }
+    uint64_t label = (m->input.hash & HASH_BITS) | (m->all_stored ? 0 : EARLIER_FAILURE) | m->input.number;
+    hg_status status = hg_publish(&m->client, label, m->options.topic, line.data, line.size);
     return status == HG_OK || status == HG_ERR_FLASH ? RUNNING
                                                      : fail_at_line(m->input.number, hg_describe(status));
 }
@@ -149,7 +177,7 @@ static int step(meter *m) {
         limit = m->options.timeout_seconds != 0 ? m->began + m->options.timeout_seconds * UINT64_C(1000)
                                                 : HG_NEVER;
         if (now(m) >= limit) {
-            return fail_at_line(hg_last_write(&m->client).label,
+            return fail_at_line(LINE_OF(hg_last_write(&m->client).label),
                                 "no outcome in time; the next run goes on with it");
         }
     } else if (!m->finishing) {
@@ -191,11 +219,9 @@ static int run(meter *m) {
     int result = RUNNING;
     hg_write last = hg_last_write(&m->client);
     m->began = now(m);
-    m->skip = o->resume ? last.label : 0;
+    m->skip = o->resume ? LINE_OF(last.label) : 0;
+    m->input.hash = extend_hash(0, (hg_bytes){(const uint8_t *)o->topic, strlen(o->topic)});
     m->inherited = !o->resume && last.outcome == HG_PENDING;
-    if (o->resume && last.outcome != HG_NO_WRITE && last.outcome != HG_PENDING) {
-        result = take_outcome(m, last);
-    }
     while (result == RUNNING) {
         result = step(m);
     }

@@ -20,6 +20,7 @@ typedef struct {
     size_t capacity, start, end;
     bool ended;
     uint64_t number; /* of the last line that was taken, from 1 */
+    uint64_t hash;   /* of the topic, and the lines through that one */
 } lines;
 
 typedef enum {
@@ -30,8 +31,15 @@ typedef enum {
     LINES_ENDED
 } line_result;
 
+uint64_t extend_hash(uint64_t hash, hg_bytes bytes);
 bool read_more(lines *in);
 line_result take_line(lines *in, bool hex, hg_bytes *line);
+
+/* A write's label has its line's number in the low 32 bits, then EARLIER_FAILURE, then the top of lines.hash.
+ */
+#define LINE_OF(label) ((label)&UINT32_MAX)
+#define EARLIER_FAILURE (UINT64_C(1) << 32) /* an earlier line has not been stored */
+#define HASH_BITS (UINT64_MAX << 33)
 
 /* print.c. They return false if standard output has failed. */
 const char *outcome_name(hg_outcome outcome);

@@ -13,6 +13,7 @@ static const char usage[] =
     "\n"
     "  --resume          The input is the last run's again: go on after the last line that it took, and\n"
     "                    begin by printing that line's outcome. So no line is lost or doubled by a kill.\n"
+    "                    It fails if the lines through that one, or the topic, are not the same.\n"
     "  --json            Print each outcome and command as a JSON object.\n"
     "  --hex             Each line has its payload in hexadecimal.\n"
     "  --timeout SECONDS Exit 1 if a write takes longer. The next run goes on with it. By default, never.\n"

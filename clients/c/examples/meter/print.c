@@ -24,7 +24,7 @@ bool print_write(const options *o, hg_write write) {
     if (o->json) {
         printf("{\"line\":%" PRIu64 ",\"outcome\":\"%s\",\"commit\":%" PRIu64 ",\"offset\":%" PRIu64
                ",\"session\":%" PRIu64 "}\n",
-               write.label, outcome_name(write.outcome), write.commit, write.offset, write.session);
+               LINE_OF(write.label), outcome_name(write.outcome), write.commit, write.offset, write.session);
     } else if (write.outcome == HG_STORED) {
         printf("%" PRIu64 "\n", write.commit);
     } else {

@@ -1,11 +1,13 @@
 /* A file as two sectors of flash:
  *
- *     | the magic line, padded with zeros to 64 bytes | sector 0 | sector 1 |
+ *     | the magic line, padded with zeros to 32 bytes | the id of the boot that last saved | sector 0 |
+ * sector 1 |
  *
  * Each byte of a sector is stored inverted. So an erased one is 0, and takes no room on disk until it is
  * used. */
 #include "port.h"
 
+#include <ctype.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <string.h>
@@ -14,6 +16,7 @@
 #include <unistd.h>
 
 enum {
+    BOOT_AT = 32,
     HEADER = 64,
     SECTORS = 2,
     BLOCK = 4096
@@ -36,13 +39,15 @@ static bool flash_read(void *context, uint32_t address, uint8_t *out, size_t siz
 }
 
 static bool flash_program(void *context, uint32_t address, hg_bytes data) {
+    hg_posix *p = context;
     uint8_t block[BLOCK];
+    p->has_saved = true;
     for (size_t done = 0; done < data.size; done += BLOCK) {
         size_t size = data.size - done < BLOCK ? data.size - done : BLOCK;
         for (size_t i = 0; i < size; i++) {
             block[i] = (uint8_t)~data.data[done + i];
         }
-        if (!write_at(context, HEADER + address + done, block, size)) {
+        if (!write_at(p, HEADER + address + done, block, size)) {
             return false;
         }
     }
@@ -74,6 +79,35 @@ static bool is_unfinished(const hg_posix *p, size_t size) {
            memcmp(found, magic, size) == 0;
 }
 
+/* Linux gives each boot an id of 32 hexadecimal digits. */
+static bool read_boot(hg_posix *p) {
+    uint8_t text[64];
+    int fd = open("/proc/sys/kernel/random/boot_id", O_RDONLY | O_CLOEXEC);
+    if (fd < 0) {
+        return false;
+    }
+    ssize_t got = read(fd, text, sizeof text);
+    close(fd);
+    size_t size = 0;
+    for (ssize_t i = 0; i < got && size < sizeof p->boot; i++) {
+        if (isxdigit(text[i])) {
+            p->boot[size++] = text[i];
+        }
+    }
+    return size == sizeof p->boot;
+}
+
+static bool is_of_this_boot(const hg_posix *p) {
+    return memcmp(p->state + BOOT_AT, p->boot, sizeof p->boot) == 0;
+}
+
+/* If this write is lost or torn, the next run only does without its clock. */
+void hg_posix_note_boot(hg_posix *p) {
+    if (p->has_saved && !is_of_this_boot(p)) {
+        (void)write_at(p, BOOT_AT, p->boot, sizeof p->boot);
+    }
+}
+
 bool hg_posix_open_flash(hg_posix *p, const char *path, uint32_t sector_size) {
     struct flock lock = {.l_type = F_WRLCK, .l_whence = SEEK_SET};
     struct stat status;
@@ -99,10 +133,11 @@ bool hg_posix_open_flash(hg_posix *p, const char *path, uint32_t sector_size) {
         p->state_size = size;
     }
     if (mapped == MAP_FAILED || size <= HEADER || size > INT32_MAX ||
-        (size - HEADER) % (SECTORS * (size_t)HEADER) != 0 || memcmp(p->state, magic, HEADER) != 0) {
+        (size - HEADER) % (SECTORS * (size_t)HEADER) != 0 || memcmp(p->state, magic, BOOT_AT) != 0) {
         return hg_posix_fail(p, path, "it is not a state file");
     }
     p->platform.sector_size = (uint32_t)((size - HEADER) / SECTORS);
+    p->platform.clock_kept = read_boot(p) && is_of_this_boot(p);
     p->platform.sector_count = SECTORS;
     p->platform.flash_read = flash_read;
     p->platform.flash_program = flash_program;
@@ -113,6 +148,7 @@ bool hg_posix_open_flash(hg_posix *p, const char *path, uint32_t sector_size) {
 
 void hg_posix_close_flash(hg_posix *p) {
     if (p->state != NULL) {
+        hg_posix_note_boot(p);
         munmap((void *)p->state, p->state_size);
     }
     if (p->state_fd >= 0) {

@@ -25,11 +25,12 @@ typedef struct {
 struct hg_posix {
     hg_platform platform;
     char failure[320];
-    uint64_t timer_offset;
 
     int state_fd;
     const uint8_t *state; /* the file, mapped for reading */
     size_t state_size;
+    uint8_t boot[32]; /* the id of the system's boot, or zeros if it has none */
+    bool has_saved;
 
     hg_posix_edge edges[HG_MAX_EDGES];
     unsigned edge_count;
@@ -53,6 +54,8 @@ bool hg_posix_sync_folder(const char *path);
 
 /* flash.c */
 bool hg_posix_open_flash(hg_posix *p, const char *path, uint32_t sector_size);
+/* Once this run has saved, notes in the file that its times are of this boot. Call it only between saves. */
+void hg_posix_note_boot(hg_posix *p);
 void hg_posix_close_flash(hg_posix *p);
 
 /* sockets.c */

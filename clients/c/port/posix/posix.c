@@ -18,7 +18,8 @@
 #endif
 
 enum {
-    LONGEST_WAIT_MS = 60000 /* poll's own timer stands still in a suspend too */
+    TIMER_START_MS = 86400000, /* so that time 0 is long ago, even just after a boot */
+    LONGEST_WAIT_MS = 60000    /* poll's own timer stands still in a suspend too */
 };
 
 bool hg_posix_fail(hg_posix *p, const char *what, const char *why) {
@@ -37,18 +38,15 @@ bool hg_posix_sync_folder(const char *path) {
     return synced;
 }
 
-static uint64_t read_clock(clockid_t clock) {
+/* It goes on from one run to the next, until the system boots again. The wall clock would not do, since it
+ * may be set. */
+static uint64_t now_ms(void *context) {
     struct timespec t;
-    if (clock_gettime(clock, &t) != 0) {
+    (void)context;
+    if (clock_gettime(TIMER, &t) != 0) {
         abort();
     }
-    return (uint64_t)t.tv_sec * 1000 + (uint64_t)t.tv_nsec / 1000000;
-}
-
-/* It starts at the wall clock, so that it goes on from one run to the next, and then ignores that clock. */
-static uint64_t now_ms(void *context) {
-    const hg_posix *p = context;
-    return read_clock(TIMER) + p->timer_offset;
+    return TIMER_START_MS + (uint64_t)t.tv_sec * 1000 + (uint64_t)t.tv_nsec / 1000000;
 }
 
 hg_posix *hg_posix_open(const hg_posix_options *options, char *error, size_t error_size) {
@@ -57,9 +55,7 @@ hg_posix *hg_posix_open(const hg_posix_options *options, char *error, size_t err
         (void)snprintf(error, error_size, "%s", strerror(errno));
         return NULL;
     }
-    p->platform = (hg_platform){.context = p, .now_ms = now_ms, .clock_kept = true};
-    uint64_t timer = read_clock(TIMER);
-    p->timer_offset = read_clock(CLOCK_REALTIME) + 1 - timer; /* rounding must not set it back */
+    p->platform = (hg_platform){.context = p, .now_ms = now_ms};
     p->state_fd = -1;
     if (hg_posix_open_sockets(p, options->edges) && hg_posix_open_tls(p) &&
         hg_posix_open_credential(p, options->credential) &&
@@ -102,6 +98,7 @@ bool hg_posix_wait(hg_posix *posix, uint64_t wake_at, int other) {
     for (size_t i = 0; i < HG_LINES; i++) {
         fds[4 + i] = watch(posix->lines[i].fd, posix->lines[i].connecting);
     }
+    hg_posix_note_boot(posix);
     uint64_t now = now_ms(posix), wait = wake_at > now ? wake_at - now : 0;
     return poll(fds, 4 + HG_LINES, wait < LONGEST_WAIT_MS ? (int)wait : LONGEST_WAIT_MS) > 0 &&
            fds[0].revents != 0;
