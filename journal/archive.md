@@ -65,6 +65,7 @@ The price: a replica's disk and read access to the store open the archive. Older
 |---|---|
 | Simulator | The cache's livelock. A reader of recent time asked the store, to learn whether any record had no time. |
 | Simulator and processes | The last volume has a few entries above the local floor. Reading them from there made idle listeners wait for a store that hung. |
+| A tester | `status` of several groups named no store, and the manual says that one which it does not name may be deleted. Listings overlooked what only a hold or a base claims. |
 | A tester | A read from a recent time of a prefix whose newest record was archived waited for the store. |
 | Simulator | A Go consumer that had agreed to skip could spread over several connections before the answer, forget that, and be told of the loss again. That needs no archive. |
 

@@ -285,6 +285,8 @@ func TestSplitsRestoresSalvagesAndStandbysShareTheArchive(t *testing.T) {
 		t.Errorf("the store has the holds %q: %v", v.Holds, err)
 	}
 
+	a.awaitStatus("Archive of group 0", "Archive of group 1", "has the only copy", a.to)
+
 	// The parent reads on, and its backup prunes all that it may.
 	a.expectReadingsOf("meters/ --name billing", after)
 	var unheld []string

@@ -32,21 +32,25 @@ func (w *Writer) missingOf(group int) string {
 	return ""
 }
 
-// missingFromArchive describes, by group, the first object that is missing from the volumes which a catalog claims. It reports whether that has any.
+// missingFromArchive describes, by group, the first object that is missing from the volumes which a catalog or a hold claims. It reports whether there are any.
 func (a *Archive) missingFromArchive(ctx context.Context, before *catalog.Catalog) (missing map[int]string, listed bool, _ error) {
 	bounded := func(g catalog.Group) []archived.Claim { // the others stand for volumes that are yet to come
 		return slices.DeleteFunc(slices.Clone(g.Archive.Claims), func(c archived.Claim) bool { return c.Last == 0 })
 	}
-	if !slices.ContainsFunc(before.Groups, func(g catalog.Group) bool { return len(bounded(g)) > 0 }) {
-		return nil, false, nil
+	fixed, err := a.fixedClaims(ctx, before)
+	if err != nil || len(fixed) == 0 && !slices.ContainsFunc(before.Groups, func(g catalog.Group) bool { return len(bounded(g)) > 0 }) {
+		return nil, false, err
 	}
 	found, err := listVolumes(ctx, a.Store, true)
 	if err != nil {
 		return nil, true, err
 	}
 	after, err := a.Catalog(ctx)
+	if err != nil {
+		return nil, true, err
+	}
 	missing = map[int]string{}
-	for group := 0; err == nil && group < min(len(before.Groups), len(after.Groups)); group++ {
+	for group := range min(len(before.Groups), len(after.Groups)) {
 		for _, was := range bounded(before.Groups[group]) {
 			for _, is := range bounded(after.Groups[group]) { // the rest may have been pruned meanwhile
 				both := archived.Claim{Group: was.Group, First: max(was.First, is.First), Last: min(was.Last, is.Last)}
@@ -56,7 +60,35 @@ func (a *Archive) missingFromArchive(ctx context.Context, before *catalog.Catalo
 			}
 		}
 	}
+	still, err := a.fixedClaims(ctx, after)
+	checked := map[int]vsr.Op{} // by group, since those of bases overlap
+	for _, claim := range fixed {
+		if slices.Contains(still, claim) && missing[claim.Group] == "" {
+			claim.First, checked[claim.Group] = max(claim.First, checked[claim.Group]+1), max(claim.Last, checked[claim.Group])
+			if lacked := found.lacks(claim); lacked != "" {
+				missing[claim.Group] = lacked + ", which a hold or an earlier time needs"
+			}
+		}
+	}
 	return missing, true, err
+}
+
+// fixedClaims returns in order those of a catalog's bases and of the store's holds, which stay as they are until they go.
+func (a *Archive) fixedClaims(ctx context.Context, all *catalog.Catalog) (claims []archived.Claim, _ error) {
+	holds, err := readHolds(ctx, a.Store)
+	if err != nil && !IsDamage(err) { // which pruning and verify report
+		return nil, err
+	}
+	for _, hold := range holds {
+		claims = append(claims, hold.Claims...)
+	}
+	for i := range all.Chains {
+		for _, base := range all.Chains[i].Bases {
+			claims = append(claims, base.Claims...)
+		}
+	}
+	slices.SortFunc(claims, func(x, y archived.Claim) int { return cmp.Compare(x.First, y.First) })
+	return slices.DeleteFunc(claims, func(c archived.Claim) bool { return c.Last == 0 }), nil
 }
 
 // LackedHeads describes the first stretch of some claims for which a store has no volume, or returns nothing. It lists only the heads.

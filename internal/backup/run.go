@@ -143,9 +143,12 @@ func archiveListerOf(w *Writer) func(context.Context) error {
 			return nil
 		}
 		listed, whole, err := w.ListArchive(ctx)
-		if err == nil && listed && whole {
+		switch {
+		case !listed:
+			due = began.Add(tidyPeriod)
+		case err == nil && whole:
 			due = began.Add(archiveListPeriod)
-		} else if listed {
+		default:
 			due = time.Now().Add(10 * time.Since(began))
 		}
 		return err

@@ -300,6 +300,17 @@ func (m *metered) expectOnlyHeldObjectsStay() {
 	if err = errors.Join(err, m.read(&held)); err != nil {
 		w.t.Fatal(err)
 	}
+	sound := maps.Clone(w.store.objects)
+	maps.DeleteFunc(w.store.objects, func(name string, _ []byte) bool { // a stretch that was copied again has two volumes
+		p, _ := catalog.ParsePiece(name)
+		return p.Prefix == catalog.VolumePrefix && p.First <= held.First && held.First <= p.Last
+	})
+	for _, lost := range []bool{true, false} {
+		if _, whole, err := w.writer.ListArchive(w.t.Context()); whole == lost || err != nil {
+			w.t.Fatalf("the held volume is lost: %v, and the archive is called whole: %v, %v", lost, whole, err)
+		}
+		maps.Copy(w.store.objects, sound)
+	}
 	for _, holds := range []bool{true, false} {
 		for name := range w.store.objects {
 			if p, ok := catalog.ParsePiece(name); ok && old[name] != nil && (!holds || p.Last < held.First || p.First > held.Last+400) {

@@ -69,8 +69,24 @@ func (all groupsStatus) write(w io.Writer) {
 	fmt.Fprintln(w)
 	all.writeEdges(w)
 	all.writeFormats(w)
+	all.writeArchives(w)
 	for _, warning := range all.Warnings {
 		fmt.Fprintf(w, "\nWarning: %s.\n", warning)
+	}
+}
+
+// writeArchives names each group's stores. An operator may delete one that it does not name, so it says which groups cannot tell.
+func (all groupsStatus) writeArchives(w io.Writer) {
+	if !slices.ContainsFunc(all.Groups, func(s Report) bool { return s.mostAdvanced().Archive != nil }) {
+		return
+	}
+	fmt.Fprintln(w)
+	for index, s := range all.Groups {
+		if archive := s.mostAdvanced().Archive; archive != nil {
+			fmt.Fprintf(w, "Archive of group %d %s\n", index, archive.Describe())
+		} else if s.Primary == nil {
+			fmt.Fprintf(w, "Archive of group %d is NOT KNOWN, so delete no store or hold\n", index)
+		}
 	}
 }
 

@@ -40,8 +40,10 @@ type Archive struct {
 
 // Describe says how much it holds.
 func (a *Archive) Describe() string {
-	if a.Volumes == 0 {
+	if len(a.Stores) == 0 {
 		return "holds no record that the replicas lack"
+	} else if a.Volumes == 0 {
+		return fmt.Sprintf("holds no record that the replicas lack, and may come to rely on %q", a.Stores)
 	}
 	return fmt.Sprintf("has the only copy of %s through commit %d, in %q", config.Size(a.Bytes).Rounded(), a.LocalFloor, a.Stores)
 }
