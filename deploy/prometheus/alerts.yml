@@ -136,6 +136,7 @@ groups:
           summary: "{{ $labels.instance }} has used {{ $value | humanizePercentage }} of the room that its disk budget and its file system leave for writes."
           runbook: Full disk
       # Records that have been read are kept for a while, so a log that grows is no sign of trouble unless its reader is behind.
+      # An archive that keeps up leaves well over a quarter of the room.
       - alert: HarrowgateReaderWillFillDisk
         expr: >-
           max by (group, consumer, topic, followed_prefix) (
@@ -143,7 +144,7 @@ groups:
             and on(instance) harrowgate_replica_primary == 1
             and on(instance) predict_linear(harrowgate_log_room_bytes[30m], 12 * 3600) < 0
             unless on(instance, consumer) harrowgate_consumer_lag_seconds{consumer!=""} < 300
-            unless on(instance) harrowgate_archive_on == 1
+            unless on(instance) (harrowgate_archive_on == 1 and harrowgate_log_room_bytes > harrowgate_log_capacity_bytes / 4)
           )
         for: 5m
         labels: {severity: page}

@@ -203,6 +203,19 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, group: "0", consumer: billing}
             exp_annotations: {summary: "Writes will stop within 12 hours, because consumer 'billing' has stopped or is too slow.", runbook: Full disk}
+  - name: billing stops, and the archive moves its records more slowly than they come
+    interval: 1m
+    input_series:
+      - {series: 'harrowgate_replica_primary{instance="r0"}', values: 1x300}
+      - {series: 'harrowgate_archive_on{instance="r0"}', values: 1x300}
+      - {series: 'harrowgate_archive_waiting_seconds{instance="r0"}', values: 60x300}
+      - {series: 'harrowgate_log_capacity_bytes{instance="r0"}', values: 600x300}
+      - {series: 'harrowgate_log_room_bytes{instance="r0"}', values: 400-1x300}
+      - {series: 'harrowgate_log_pinned{instance="r0", consumer="billing"}', values: 1x300}
+      - {series: 'harrowgate_consumer_lag_seconds{instance="r0", consumer="billing"}', values: 0+60x300}
+    promql_expr_test:
+      - {expr: &outrun 'count(ALERTS{alertname="HarrowgateReaderWillFillDisk", alertstate="firing"})', eval_time: 4h, exp_samples: []}
+      - {expr: *outrun, eval_time: 4h20m, exp_samples: [{labels: '{}', value: 1}]}
   - name: nobody reads a topic of a cluster with one group, and another program fills a backup replica's file system
     interval: 1m
     input_series:
