@@ -83,7 +83,7 @@ func (o *oracle) learnRefusal(e vsr.Entry, cred *credential, submit *wire.Submit
 }
 
 // checkReceipts follows each entry. The table has every receipt whose replies it owes, whether or not anybody asks for them,
-// and counts it as protected. It is within its limit.
+// and counts it as protected. It is within its limit, and forgets nobody before it has reached that.
 func (o *oracle) checkReceipts(e vsr.Entry, before *broker.Stats) {
 	was, is, owed := before.Table, o.reference.Stats().Table, 0
 	for _, cred := range o.credentials {
@@ -96,12 +96,15 @@ func (o *oracle) checkReceipts(e vsr.Entry, before *broker.Stats) {
 			o.w.failf("P2: the replies of session %d are gone, %v after it was used", s.number, e.Time-s.active)
 		}
 	}
-	switch {
+	switch forgot := is.Counts.Forgotten > was.Counts.Forgotten; {
 	case is.Protected < owed || is.Protected > is.Receipts:
 		o.w.failf("P7: the table counts %d protected receipts among %d, and owes %d", is.Protected, is.Receipts, owed)
 	case is.Receipts > max(is.Limits.Receipts, was.Receipts, is.Protected, was.Protected):
 		o.w.failf("the table has %d receipts, and its limit is %d", is.Receipts, is.Limits.Receipts)
-	case is.Counts.Forgotten > was.Counts.Forgotten && owed > 0:
+	// After a split, pruning may take more receipts in the same entry.
+	case forgot && is.Receipts < min(was.Limits.Receipts, is.Limits.Receipts) && o.w.cluster.owners == nil:
+		o.w.failf("P7: the table forgot a credential, with %d of %d receipts", is.Receipts, is.Limits.Receipts)
+	case forgot && owed > 0:
 		o.w.count("table: receipt forgotten beside a protected one", 1)
 	}
 }

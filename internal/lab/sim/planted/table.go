@@ -72,6 +72,10 @@ var tableBugs = []bug{
 // receiptBugs are in the rules by which receipts stay in their places.
 var receiptBugs = []bug{
 	{
+		"in place: a table forgets before it is full", "session/receipt.go",
+		"t.history.Len() > max(t.limits.Receipts, t.protected)", "t.history.Len() > max(t.limits.Receipts-1, t.protected)",
+	},
+	{
 		"in place: a timed protection does not keep a receipt", "session/protect.go",
 		"		if !t.isTimed(m) {\n", "		if t.countTimed(m, -1); true {\n",
 	},
