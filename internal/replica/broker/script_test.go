@@ -30,7 +30,7 @@ func TestScripts(t *testing.T) {
 		}
 		for _, story := range strings.Split("\n"+string(text), "\n== ")[1:] {
 			title, steps, _ := strings.Cut(story, "\n")
-			if leastFormat != 0 && strings.Contains(title, "format 1") {
+			if leastFormat != 0 && (strings.Contains(title, "format 1") || strings.Contains(title, "before format 7")) {
 				continue
 			}
 			t.Run(strings.TrimSuffix(filepath.Base(file), ".txt")+"/"+title, func(t *testing.T) {
