@@ -80,7 +80,7 @@ The sort now begins at the first byte that differs, and stops once a topic is al
 | Writing an item's ops in place | 73.4 ns a topic in a merge, against 73.5. |
 | Giving SHA-256 a padded block, and reading its state | 75 ns a key against 100, of which the block takes 55. It would rely on the layout of that state, for half a per cent. |
 | Sorting 32 MiB at once while nobody searches, which saves a merge | Not built: 2% (est.), and the first narrow read would scan eight times as much. |
-| No decoding ahead on a backup that keeps up | Committed and reverted. It was not timed by itself. It draws one random number less in the simulator, and three stories then fail: `TestAnMQTTGatewayWhoseHeldRecordsAreKeptFreesAFullDisk`, `TestASiteThatLosesLargePacketsInAShortageIsLeftInTime` and `TestARestartedEdgeTellsAValveThatItMayHaveMissedACommand`. The first story was wrong, and has been mended. The others were not traced, and may be weaknesses that other seeds would show. |
+| No decoding ahead on a backup that keeps up | Committed and reverted. It was not timed by itself. It draws one random number less in the simulator, and three stories then fail: `TestAnMQTTGatewayWhoseHeldRecordsAreKeptFreesAFullDisk`, `TestASiteThatLosesLargePacketsInAShortageIsLeftInTime` and `TestARestartedEdgeTellsAValveThatItMayHaveMissedACommand`. The first story was wrong, and the second showed [a fault of the product](paths-between-replicas.md#when-the-fault-moves). Both are mended. The third was not traced. |
 
 ## Confirmations are screened, not appraised
 
