@@ -2,7 +2,9 @@ package test
 
 import (
 	"crypto/tls"
+	"encoding/base64"
 	"encoding/json"
+	"encoding/pem"
 	"fmt"
 	"io"
 	"os"
@@ -54,7 +56,7 @@ func (d *cDevice) args(flags ...string) []string {
 	for _, r := range d.relays {
 		edges = append(edges, r.Address)
 	}
-	return slices.Concat(listOf(d.program, "--credential", d.file("pem"), "--state", d.file("state"), "--edges", strings.Join(edges, ",")), flags, listOf(d.topic()))
+	return slices.Concat(listOf(d.program, "--complete", "--credential", d.file("pem"), "--state", d.file("state"), "--edges", strings.Join(edges, ",")), flags, listOf(d.topic()))
 }
 
 func (d *cDevice) boot(flags ...string) *cmeter.Process {
@@ -235,6 +237,32 @@ func TestTheCMeterResumesOnlyTheInputThatItWasGiven(t *testing.T) {
 	d.fails("1\n2\n", resume, "refused")
 	d.fails("1\n2\n3\n", resume, "an earlier line")
 	d.awaitPayloads("other", "2\n3\n")
+}
+
+func TestTheCMeterTakesFilesAsPeopleSaveThem(t *testing.T) {
+	onEachTLSLibrary(t, func(t *testing.T, program string) {
+		d := startCalm(t, local.Options{Replicas: 3, Edges: 1}).cDevice(program, "m")
+		const mark = "\ufeff"
+		d.stores(mark+"65\r\n", "--hex")
+		d.stores(mark+"abcd\r\n"+mark+"\r\n", "--max-line", "4")
+		d.fails("abcde\n", d.args("--max-line", "4"), "too large")
+		d.fails("whole\nhal", slices.DeleteFunc(d.args(), func(arg string) bool { return arg == "--complete" }), "line 2", "--complete")
+		d.stores("whole\nhalf and half\n", "--resume")
+
+		shell := func(redirection string) []string {
+			return slices.Concat(listOf("sh", "-c", `exec "$@" `+redirection, "sh"), d.args())
+		}
+		d.fails("unheard\n", shell(">&-"), "standard output")
+		d.fails("", shell("<&-"), "standard input")
+
+		unwrapped := mark
+		for block, rest := pem.Decode(d.certificate().PEM()); block != nil; block, rest = pem.Decode(rest) {
+			unwrapped += fmt.Sprintf("-----BEGIN %s-----\n%s\n-----END %[1]s-----\n", block.Type, base64.StdEncoding.EncodeToString(block.Bytes))
+		}
+		d.must(os.WriteFile(d.file("pem"), []byte(unwrapped), 0o600))
+		d.stores("last\n")
+		d.expectStored("e", "abcd", mark, "whole", "half and half", "unheard", "last")
+	})
 }
 
 func TestTheCMeterIgnoresTheWallClock(t *testing.T) {

@@ -37,7 +37,7 @@ static bool decode_hex(uint8_t *text, size_t *size) {
     return true;
 }
 
-line_result take_line(lines *in, bool hex, hg_bytes *line) {
+line_result take_line(lines *in, const options *o, hg_bytes *line) {
     uint8_t *text = in->buffer + in->start;
     size_t size = in->end - in->start;
     const uint8_t *newline = memchr(text, '\n', size);
@@ -51,7 +51,24 @@ line_result take_line(lines *in, bool hex, hg_bytes *line) {
     size = newline != NULL ? (size_t)(newline - text) : size;
     in->start += size + (newline != NULL);
     in->number++;
-    if (hex && !decode_hex(text, &size)) {
+    if (in->number == 1 && size >= 3 && memcmp(text, "\xef\xbb\xbf", 3) == 0) {
+        text += 3;
+        size -= 3;
+        if (newline == NULL && size == 0) { /* an empty file */
+            in->number = 0;
+            return LINES_ENDED;
+        }
+    }
+    if (size > 0 && text[size - 1] == '\r') {
+        size--;
+    }
+    if (size > in->capacity - LINE_EXTRA) {
+        return LINE_TOO_LONG;
+    }
+    if (newline == NULL && !o->complete) {
+        return LINE_UNFINISHED;
+    }
+    if (o->hex && !decode_hex(text, &size)) {
         return LINE_NOT_HEX;
     }
     *line = (hg_bytes){text, size};

@@ -132,7 +132,7 @@ static int publish_next(meter *m, uint64_t wake_at) {
     hg_bytes line;
     line_result result = LINE_TAKEN;
     do {
-        result = take_line(&m->input, m->options.hex, &line);
+        result = take_line(&m->input, &m->options, &line);
     } while (result == LINE_TAKEN && m->input.number < m->skip);
     m->began = now(m);
     switch (result) {
@@ -146,6 +146,10 @@ static int publish_next(meter *m, uint64_t wake_at) {
         return m->input.number >= m->skip ? RUNNING : refuse_to_resume(m);
     case LINE_TOO_LONG:
         return fail_at_line(m->input.number, hg_describe(HG_ERR_TOO_LARGE));
+    case LINE_UNFINISHED:
+        return fail_at_line(
+            m->input.number,
+            "it has no newline, so it may have been cut short; if it is whole, add --resume --complete");
     case LINE_NOT_HEX:
         return fail_at_line(m->input.number, "it is not hexadecimal");
     default:
@@ -177,6 +181,9 @@ static int step(meter *m) {
         limit = m->options.timeout_seconds != 0 ? m->began + m->options.timeout_seconds * UINT64_C(1000)
                                                 : HG_NEVER;
         if (now(m) >= limit) {
+            if (*hg_posix_last_failure(m->posix) != '\0') {
+                fail("the last failure", hg_posix_last_failure(m->posix));
+            }
             return fail_at_line(LINE_OF(hg_last_write(&m->client).label),
                                 "no outcome in time; the next run goes on with it");
         }
@@ -230,12 +237,12 @@ static int run(meter *m) {
 }
 
 int main(int argc, char **argv) {
-    static uint8_t input[2 * HG_MAX_PAYLOAD + 1];
+    static uint8_t input[2 * HG_MAX_PAYLOAD + LINE_EXTRA];
     static meter m = {.all_stored = true};
     char error[400];
     const options *o = &m.options;
     m.options = parse_options(argc, argv);
-    m.input = (lines){.buffer = input, .capacity = (o->hex ? 2 : 1) * (size_t)o->max_line + 1};
+    m.input = (lines){.buffer = input, .capacity = (o->hex ? 2 : 1) * (size_t)o->max_line + LINE_EXTRA};
     (void)signal(SIGPIPE, SIG_IGN);
 
     uint32_t sector = HG_LEAST_SECTOR(HG_WRITE_BUFFER(HG_MAX_TOPIC + o->max_line));

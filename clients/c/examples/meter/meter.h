@@ -8,13 +8,15 @@ typedef struct {
     const char *credential, *edges, *state, *topic, *follow;
     hg_wake wake;
     unsigned check_seconds, timeout_seconds, max_line;
-    bool resume, hex, json;
+    bool resume, complete, hex, json;
 } options;
 
 /* Exits with a message unless the arguments are sound. */
 options parse_options(int argc, char **argv);
 
 /* lines.c: standard input, read only when that will not wait. */
+#define LINE_EXTRA 5 /* a byte-order mark, and CRLF */
+
 typedef struct {
     uint8_t *buffer;
     size_t capacity, start, end;
@@ -28,12 +30,13 @@ typedef enum {
     LINE_AWAITED, /* call read_more once standard input can be read */
     LINE_TOO_LONG,
     LINE_NOT_HEX,
+    LINE_UNFINISHED,
     LINES_ENDED
 } line_result;
 
 uint64_t extend_hash(uint64_t hash, hg_bytes bytes);
 bool read_more(lines *in);
-line_result take_line(lines *in, bool hex, hg_bytes *line);
+line_result take_line(lines *in, const options *o, hg_bytes *line);
 
 /* A write's label has its line's number in the low 32 bits, then EARLIER_FAILURE, then the top of lines.hash.
  */

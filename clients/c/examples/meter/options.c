@@ -14,6 +14,7 @@ static const char usage[] =
     "  --resume          The input is the last run's again: go on after the last line that it took, and\n"
     "                    begin by printing that line's outcome. So no line is lost or doubled by a kill.\n"
     "                    It fails if the lines through that one, or the topic, are not the same.\n"
+    "  --complete        Take a last line that has no newline. Without this, it may have been cut short.\n"
     "  --json            Print each outcome and command as a JSON object.\n"
     "  --hex             Each line has its payload in hexadecimal.\n"
     "  --timeout SECONDS Exit 1 if a write takes longer. The next run goes on with it. By default, never.\n"
@@ -62,6 +63,7 @@ options parse_options(int argc, char **argv) {
                                           {"timeout", required_argument, NULL, 't'},
                                           {"max-line", required_argument, NULL, 'm'},
                                           {"resume", no_argument, NULL, 'r'},
+                                          {"complete", no_argument, NULL, 'C'},
                                           {"hex", no_argument, NULL, 'x'},
                                           {"json", no_argument, NULL, 'j'},
                                           {"help", no_argument, NULL, 'h'},
@@ -95,6 +97,9 @@ options parse_options(int argc, char **argv) {
             break;
         case 'r':
             o.resume = true;
+            break;
+        case 'C':
+            o.complete = true;
             break;
         case 'x':
             o.hex = true;

@@ -12,7 +12,8 @@
 
 enum {
     LARGEST_FILE = 65536,
-    BYTES_IN_A_LINE = 48
+    BYTES_IN_A_LINE = 48,
+    PIECE = 128 /* a longer line is read in such pieces, each of whole groups of base64 */
 };
 
 static const char begin_certificate[] = "-----BEGIN CERTIFICATE-----\n";
@@ -20,7 +21,7 @@ static const char end_certificate[] = "-----END CERTIFICATE-----\n";
 
 /* Decodes the lines of a certificate into chain_bytes, from used on. */
 static bool read_certificate(hg_posix *p, FILE *file, size_t *used) {
-    char line[128];
+    char line[PIECE + 1];
     size_t from = *used;
     while (fgets(line, sizeof line, file) != NULL && line[0] != '-') {
         line[strcspn(line, "\r\n")] = '\0';
@@ -34,7 +35,7 @@ static bool read_certificate(hg_posix *p, FILE *file, size_t *used) {
 }
 
 static bool read_blocks(hg_posix *p, FILE *file) {
-    char line[128];
+    char line[PIECE + 1];
     size_t used = 0, key_size = 0;
     bool in_key = false;
     for (size_t left = LARGEST_FILE / sizeof line; left > 0 && fgets(line, sizeof line, file) != NULL;
@@ -44,8 +45,7 @@ static bool read_blocks(hg_posix *p, FILE *file) {
             memcpy(p->key_pem + key_size, line, strlen(line) + 1);
             key_size += strlen(line);
             in_key = in_key != is_key_mark;
-        } else if (strncmp(line, begin_certificate, strlen(begin_certificate) - 1) == 0 &&
-                   !read_certificate(p, file, &used)) {
+        } else if (strstr(line, "BEGIN CERTIFICATE-----") != NULL && !read_certificate(p, file, &used)) {
             return false;
         }
     }
@@ -127,8 +127,9 @@ bool hg_posix_open_credential(hg_posix *p, const char *path) {
     bool read = read_blocks(p, file);
     (void)fclose(file);
     return (read && hg_posix_use_chain(p, &p->chain)) ||
-           hg_posix_fail(p, path,
-                         "it is not a credential, which has a certificate, its key and its authority in PEM");
+           hg_posix_fail(
+               p, path,
+               "it is not a credential, which has a certificate, its key and its authority in PEM, as UTF-8");
 }
 
 void hg_posix_close_credential(hg_posix *p) {

@@ -49,6 +49,17 @@ static uint64_t now_ms(void *context) {
     return TIMER_START_MS + (uint64_t)t.tv_sec * 1000 + (uint64_t)t.tv_nsec / 1000000;
 }
 
+/* A standard descriptor that is closed would go to the state file or a socket. Its stand-in fails when it is
+ * used. */
+static bool reserve_standard_descriptors(hg_posix *p) {
+    for (int fd = STDIN_FILENO; fd <= STDERR_FILENO; fd++) {
+        if (fcntl(fd, F_GETFD) < 0 && open("/dev/null", fd == STDIN_FILENO ? O_WRONLY : O_RDONLY) < 0) {
+            return hg_posix_fail(p, "/dev/null", strerror(errno));
+        }
+    }
+    return true;
+}
+
 hg_posix *hg_posix_open(const hg_posix_options *options, char *error, size_t error_size) {
     hg_posix *p = calloc(1, sizeof *p);
     if (p == NULL) {
@@ -57,7 +68,7 @@ hg_posix *hg_posix_open(const hg_posix_options *options, char *error, size_t err
     }
     p->platform = (hg_platform){.context = p, .now_ms = now_ms};
     p->state_fd = -1;
-    if (hg_posix_open_sockets(p, options->edges) && hg_posix_open_tls(p) &&
+    if (hg_posix_open_sockets(p, options->edges) && reserve_standard_descriptors(p) && hg_posix_open_tls(p) &&
         hg_posix_open_credential(p, options->credential) &&
         hg_posix_open_flash(p, options->state, options->sector_size)) {
         return p;
