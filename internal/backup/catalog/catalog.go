@@ -246,7 +246,9 @@ func (c *Catalog) Learn(lineup int, m *wire.Map) {
 		for c.Map = m; len(c.Groups) < m.Count(); {
 			parent := m.SplitOf(len(c.Groups)).Parent
 			predates := c.Newest(parent) == nil && (parent < m.Roots || c.Groups[parent].Predates)
-			c.Groups = append(c.Groups, Group{Predates: predates, Archive: Claimed{Claims: c.Groups[parent].Archive.Claims}})
+			// If the catalog has been set back, the store may have an archive of this group. That stays until the group says what it needs.
+			claims := append(slices.Clone(c.Groups[parent].Archive.Claims), archived.Claim{Group: len(c.Groups), First: 1})
+			c.Groups = append(c.Groups, Group{Predates: predates, Archive: Claimed{Claims: claims}})
 		}
 	}
 }
