@@ -98,3 +98,6 @@ Four changes had gained a tenth on twelve cores. Here are two rounds on 32, with
 Only the client's changes were kept, and their gain is barely above the noise. The others lost in one round and won in the next, but for the one reader, which lost in both.
 A write spends 6.3 of its 9 ms between leaving the edge and its answer there, while a sync takes 1 ms. So the next place to look is the queues between the primary's stages.
 The client's profile in W2 has no part above a sixth, and nothing was changed for it.
+
+**W2 and HTTPS may have become slower.** In one calm pair of short runs W2 carried 912,000 writes/s against 1,035,000 for 0.6.0, and 500 HTTPS clients 86,000 against 107,000.
+In three more pairs the machine's processors waited up to 159 s for their host's, and the ranges overlapped. The calmest runs again favoured 0.6.0, by about as much. The cause was not traced.
