@@ -116,6 +116,9 @@ func (c *Core) deliver(r *reader, a *Answer) {
 	if !a.More() || r.Ahead == 0 || r.reachedUntil() {
 		c.end(r)
 	}
+	if r.Once && c.revoked.overtook(&r.Request) {
+		c.giveUpJudging(r, a) // its repeat shows whether its own certificate is meant
+	}
 	c.withhold(r, a)
 	c.handOver(r, a)
 }

@@ -106,6 +106,7 @@ type Core struct {
 	expiry   expiry
 	permits  permits
 	withheld wire.Withheld
+	revoked  recentlyRevoked
 	lastID   uint64 // of a link or a request on one
 
 	generation uint8     // the group's latest: see split.go
@@ -312,6 +313,7 @@ func (c *Core) Tick(now time.Duration, cluster Cluster) {
 	}
 	c.expiry.counted(now, &cluster)
 	c.learnWithheld(&cluster)
+	c.revoked.note(now, cluster.Revoked, cluster.Revocations)
 	if wentBack {
 		c.forgetHistory()
 	}

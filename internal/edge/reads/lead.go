@@ -67,6 +67,7 @@ func (c *Core) bring(l *registered) bool {
 	c.repeatLater(l)
 	request := Request{Fetch: wire.Fetch{Limit: 1, Prefix: []byte(l.prefix), Reader: l.reader}, Gateway: true, Once: true, OneGroup: own.oneGroup}
 	request.SetPlace(own.Place)
+	request.Revocations = own.Revocations
 	c.ask(NewClient(own), &request, own.registeredAt+waited/driftShare)
 	return true
 }

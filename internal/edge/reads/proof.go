@@ -45,11 +45,14 @@ type Confirmation struct {
 	ExpiryClock uint64    // as in wire.Answer
 	Generation  uint8     // as in Cluster, when the answer came
 	Map         *wire.Map // likewise
+	Revoked     []uint64  // likewise; the next Tick brings them again
+	Revocations uint64    // likewise
 }
 
 // Confirmed gives the answer to the barrier that the host was last asked for.
 func (c *Core) Confirmed(now time.Duration, answer Confirmation) {
 	defer c.begin(now)()
+	c.revoked.note(now, answer.Revoked, answer.Revocations)
 	c.learnGeneration(answer.Generation, answer.Map)
 	p, commit := &c.proof, answer.Commit
 	p.inFlight = false
