@@ -65,8 +65,8 @@ The price: a replica's disk and read access to the store open the archive. Older
 |---|---|
 | Simulator | The cache's livelock. A reader of recent time asked the store, to learn whether any record had no time. |
 | Simulator and processes | The last volume has a few entries above the local floor. Reading them from there made idle listeners wait for a store that hung. |
-| A tester | `status` of several groups named no store, and the manual says that one which it does not name may be deleted. Listings overlooked what only a hold or a base claims. |
-| A tester | A read from a recent time of a prefix whose newest record was archived waited for the store. |
+| An independent test, by a model | `status` of several groups named no store, and the manual says that one which it does not name may be deleted. Listings overlooked what only a hold or a base claims. |
+| An independent test, by a model | A read from a recent time of a prefix whose newest record was archived waited for the store. |
 | Simulator | A Go consumer that had agreed to skip could spread over several connections before the answer, forget that, and be told of the loss again. That needs no archive. |
 
 The simulator's disks have at least 96 KiB in this theme. On 48 KiB, three checkpoints with seventy volumes of 1,000 bytes filled the disk, and a long run can still fill 96 KiB so. A real volume is a sixteenth of the budget, so only a budget under 32 MiB could meet that, with tens of gigabytes archived.
@@ -82,7 +82,7 @@ Its cache grows with the pipeline, since a read needs all the log between an ent
 | A drill of 600 gateways for 60 s on five replicas of 64 MiB. Its consumer starts at 48 s, replicas are killed seven times, and SeaweedFS hangs or refuses for 6 s in each 18. | The audit of 70,942 records passed, and 87 MiB had moved by 44 s. A script played the faults beside `drill --dir`. It ran once. |
 | Thirty days at 200,000 writes/s, as a made-up list | 7,543 volumes take 1.24 MB of state. |
 
-No target of speed has been measured: the quiet machine had no S3 server, and a second turn on it did not come.
+No target of speed has been measured: the idle machine had no S3 server.
 
 At `3ebbda38`, 4 of 3,130 seeds failed, with `-focus archive,THEME -replay SEED`:
 
@@ -96,7 +96,7 @@ At `3ebbda38`, 4 of 3,130 seeds failed, with `-focus archive,THEME -replay SEED`
 
 In order. Nothing here is begun.
 
-1. **An independent check.** A tester had it for a quarter of an hour. One process test takes every kind of reader through the archive, but only `consume` also through a split and a restore.
+1. **An independent check.** The only independent test, by a model, was short. One process test takes every kind of reader through the archive, but only `consume` also through a split and a restore.
 2. **That drill as a scenario,** so that CI runs it. Scenarios have no key for an archive or its faults.
 3. **The targets that are not measured above:** other ways out at 60% of their rate; 10,000 returning gateways in 10 s; a store that hangs for 60 s under load; thirty days of volumes.
 4. **Turns in the cache's queue.** Requests go in order of arrival, so a wide reader can delay gateways, and one store that hangs can use all 64 requests.
@@ -107,5 +107,5 @@ In order. Nothing here is begun.
 9. **Discards** are remembered for only the last 1,024, which may be too few for a month of log.
 10. **Kafka** clients wait at damage, and get no error.
 11. **A salvage across a hole,** by keeping the archive and copying only what lies between it and the hole.
-12. **`--max-size` beside a store that is down.** The limit spares commands only while the keeper gains something within 5 s. It cannot while their stretch is unreadable, so they are then dropped with the rest.
+12. **`--max-size` beside a store that is down.** The limit waits for the store only until writes are refused. Commands whose stretch is still unreadable are then dropped with the rest.
 13. **The real backup process in the simulator.** A model plays it, with the product's volumes and rule of pruning. The real one has the seeded tests of `internal/backup`.
