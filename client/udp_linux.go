@@ -80,11 +80,15 @@ func (s *polledSocket) watch(prompt bool) error {
 
 func (s *polledSocket) Close() error {
 	s.set.Lock()
-	defer s.set.Unlock()
-	if p := s.set.poller; p != nil && p.Forget(s.Socket) == 0 {
-		s.set.stop()
-		p.Close()
+	p, stop := s.set.poller, s.set.stop
+	last := p != nil && p.Forget(s.Socket) == 0
+	if last {
 		s.set.poller = nil
+	}
+	s.set.Unlock()
+	if last {
+		stop() // it waits for the poller's goroutine, which may want the lock
+		p.Close()
 	}
 	return s.Socket.Close()
 }

@@ -1,11 +1,14 @@
 package client
 
 import (
+	"net"
+	"runtime"
 	"runtime/debug"
 	"strings"
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/descriptor"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/local/localtest"
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -34,5 +37,31 @@ func TestNoCallbackRunsOnTheGoroutineThatClientsShare(t *testing.T) {
 		}
 		_, err = c.Publish(ctx, "t", nil)
 		check(t, err)
+	}
+}
+
+// A reply may make its client open a socket, which takes the set's lock.
+func TestClosingTheLastSocketDoesNotHoldItsSetWhileAReplyIsServed(t *testing.T) {
+	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	check(t, err)
+	_, err = conn.WriteTo([]byte("reply"), conn.LocalAddr())
+	check(t, err)
+	s, closed := &polledSocket{set: new(pollSet)}, make(chan error, 1)
+	s.receive = func([]byte) {
+		go func() { closed <- s.Close() }()
+		for stopping := false; !stopping; runtime.Gosched() {
+			s.set.Lock()
+			stopping = s.set.poller == nil
+			s.set.Unlock()
+		}
+	}
+	s.Socket, err = descriptor.Take(conn)
+	check(t, err)
+	check(t, s.watch(true))
+	select {
+	case err := <-closed:
+		check(t, err)
+	case <-localtest.Context(t).Done():
+		t.Fatal("closing and the reply wait for each other")
 	}
 }
