@@ -101,3 +101,4 @@ The client's profile in W2 has no part above a sixth, and nothing was changed fo
 
 **W2 and HTTPS may have become slower.** In one calm pair of short runs W2 carried 912,000 writes/s against 1,035,000 for 0.6.0, and 500 HTTPS clients 86,000 against 107,000.
 In three more pairs the machine's processors waited up to 159 s for their host's, and the ranges overlapped. The calmest runs again favoured 0.6.0, by about as much. The cause was not traced.
+Eight later pairs, in which both releases' clients met both releases' servers, put the loss in the servers. In the six calm ones W2 carried 1,098,000 to 1,192,000 writes/s against 1,171,000 to 1,268,000, or about 5% less, at 1 to 5% less of the servers' time.

@@ -254,6 +254,10 @@ func TestTheCMeterTakesFilesAsPeopleSaveThem(t *testing.T) {
 		}
 		d.fails("unheard\n", shell(">&-"), "standard output")
 		d.fails("", shell("<&-"), "standard input")
+		d.must(os.WriteFile(d.file("txt"), []byte("saved"), 0o600))
+		if out, err := d.once("", slices.DeleteFunc(shell("<'"+d.file("txt")+"'"), func(arg string) bool { return arg == "--complete" })); err != nil {
+			t.Fatalf("a file without a last newline is refused with %v:\n%s", err, out)
+		}
 
 		unwrapped := mark
 		for block, rest := pem.Decode(d.certificate().PEM()); block != nil; block, rest = pem.Decode(rest) {
@@ -261,7 +265,7 @@ func TestTheCMeterTakesFilesAsPeopleSaveThem(t *testing.T) {
 		}
 		d.must(os.WriteFile(d.file("pem"), []byte(unwrapped), 0o600))
 		d.stores("last\n")
-		d.expectStored("e", "abcd", mark, "whole", "half and half", "unheard", "last")
+		d.expectStored("e", "abcd", mark, "whole", "half and half", "unheard", "saved", "last")
 	})
 }
 

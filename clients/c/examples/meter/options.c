@@ -4,6 +4,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 
 static const char usage[] =
     "usage: meter --credential FILE --edges HOST:PORT,... --state FILE [OPTIONS] TOPIC\n"
@@ -14,7 +15,7 @@ static const char usage[] =
     "  --resume          The input is the last run's again: go on after the last line that it took, and\n"
     "                    begin by printing that line's outcome. So no line is lost or doubled by a kill.\n"
     "                    It fails if the lines through that one, or the topic, are not the same.\n"
-    "  --complete        Take a last line that has no newline. Without this, it may have been cut short.\n"
+    "  --complete        Take a last line that has no newline. A pipe needs this, and with --resume so does a file.\n"
     "  --json            Print each outcome and command as a JSON object.\n"
     "  --hex             Each line has its payload in hexadecimal.\n"
     "  --timeout SECONDS Exit 1 if a write takes longer. The next run goes on with it. By default, never.\n"
@@ -119,6 +120,8 @@ options parse_options(int argc, char **argv) {
     if (o.follow == NULL && o.wake != HG_WAKE_BY_WRITES) {
         refuse("--wake", "needs --follow");
     }
+    struct stat input;
+    o.complete = o.complete || (!o.resume && fstat(0, &input) == 0 && S_ISREG(input.st_mode));
     o.topic = argv[optind];
     return o;
 }
