@@ -102,3 +102,16 @@ The client's profile in W2 has no part above a sixth, and nothing was changed fo
 **W2 and HTTPS may have become slower.** In one calm pair of short runs W2 carried 912,000 writes/s against 1,035,000 for 0.6.0, and 500 HTTPS clients 86,000 against 107,000.
 In three more pairs the machine's processors waited up to 159 s for their host's, and the ranges overlapped. The calmest runs again favoured 0.6.0, by about as much. The cause was not traced.
 Eight later pairs, in which both releases' clients met both releases' servers, put the loss in the servers. In the six calm ones W2 carried 1,098,000 to 1,192,000 writes/s against 1,171,000 to 1,268,000, or about 5% less, at 1 to 5% less of the servers' time.
+
+## The drills, with all of these changes
+
+Three alternating runs of `4e0c6b19` and 0.6.0, on an idle machine of 32 cores. Every audit passed. In the first pair the machine's processors waited 639 and 161 s for their host's.
+
+| | 0.6.0 | new |
+|---|---|---|
+| `rare`: p99, ms | 126, 122, 122 | 123, 121, 122 |
+| `rare`: edges' µs a write; replicas' | 240, 184, 199; 147, 151, 159 | 176, 154, 157; 143, 146, 147 |
+| `everyday`, with its failover: p99, ms | 3,932, 127, 126 | 127, 127, 127 |
+| `everyday`: edges' µs a write; replicas' | 144, 105, 101; 72, 59, 56 | 95, 99, 98; 56, 58, 58 |
+
+So these drills, whose figures include the fleet's first handshakes, gain far less than a steady load does.

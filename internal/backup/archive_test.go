@@ -14,6 +14,7 @@ import (
 	"corvale.example/harrowgate/internal/backup"
 	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/backup/catalog"
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -318,5 +319,18 @@ func TestNoReplayReadsToTheEndWhileAParentsCopyEndsBeforeItsSplit(t *testing.T) 
 				t.Errorf("with the parent down (%v), a replay since %v gives %v", down, since, err)
 			}
 		}
+	}
+}
+
+// Release 0.6.0 would take a piece in blocks for a missing one.
+func TestTheCatalogChangesItsFormBeforeItListsALogOfFormat7(t *testing.T) {
+	w := newWorld(t, 1)
+	w.format = wire.Format6
+	w.round()
+	w.format = wire.Format7
+	w.groups[0].write(0)
+	_, err := w.copiers[0].Round(t.Context())
+	if all, _ := w.archive().Catalog(t.Context()); err != nil || all.Version != catalog.Numbered {
+		t.Errorf("the round gives %v, and leaves a catalog of version %d", err, all.Version)
 	}
 }

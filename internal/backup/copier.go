@@ -107,6 +107,10 @@ func (c *Copier) Close() {
 func (c *Copier) Round(ctx context.Context) (caughtUp bool, err error) {
 	t, unopened := c.w.open(ctx) // first, so that the pulse is newer than all that another writer has stored
 	pulse, err := c.askPrimary(ctx)
+	if err == nil && unopened == nil && t.outdated() { // this pulse has told of the switch
+		t, unopened = c.w.open(ctx)
+		pulse, err = c.askPrimary(ctx)
+	}
 	err = cmp.Or(err, unopened)
 	operator := c.w.settings.Operator()
 	if err == nil {

@@ -19,7 +19,7 @@ func (w *Writer) open(ctx context.Context) (_ *term, err error) {
 	w.opening.Lock()
 	defer w.opening.Unlock()
 	if old := w.term; old != nil {
-		if _, single := old.shelf.(*singleShelf); single && w.switched.Load() {
+		if old.outdated() {
 			_ = old.end(catalog.Name, errSwitched)
 		}
 		if old.ended() == nil {
@@ -30,6 +30,12 @@ func (w *Writer) open(ctx context.Context) (_ *term, err error) {
 	}
 	w.term, err = w.begin(ctx)
 	return w.term, err
+}
+
+// outdated reports that the cluster has turned to format 7, and the catalog has yet to change its form.
+func (t *term) outdated() bool {
+	_, single := t.shelf.(*singleShelf)
+	return single && t.w.switched.Load()
 }
 
 // begin stores a catalog, after which no late request of an earlier term can replace that.
