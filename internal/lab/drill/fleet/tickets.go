@@ -50,10 +50,7 @@ func newMint(ctx context.Context, shard *Shard, replicaLinks []string, edgesSecr
 	_, _ = rand.Read(secret[:])            // it never fails
 	m.secret, _ = aes.NewCipher(secret[:]) // nor does this, with a key of that size
 	for group := range m.greetings {
-		who := pki.Identity{Role: pki.RoleGateway, Topics: []string{scenario.Root}}
-		for try := 0; try == 0 || wire.Owner(shard.logs, who.Name) != group; try++ {
-			who.Name = fmt.Sprint(scenario.Root, "probe", try)
-		}
+		who := pki.Identity{Name: probeName(shard.logs, group), Role: pki.RoleGateway, Topics: []string{scenario.Root}}
 		err := shard.ask(ctx, who, pki.RoleEdge, shard.edges, func(conn net.Conn) error { return greet(conn, &m.greetings[group]) })
 		if err != nil {
 			return nil, fmt.Errorf("a warm run needs an edge that gives tickets: %w", err)
@@ -64,6 +61,18 @@ func newMint(ctx context.Context, shard *Shard, replicaLinks []string, edgesSecr
 		return nil, fmt.Errorf("a warm run needs the ticket keys from a replica: %w", err)
 	}
 	return m, nil
+}
+
+// probeName returns the name of a gateway of a replication group.
+func probeName(logs *wire.Map, group int) string {
+	if logs.Emptied(group) { // no hash leads there
+		return fmt.Sprint(scenario.Root, "probe", wire.GroupSuffix, group)
+	}
+	for try := 0; ; try++ {
+		if name := fmt.Sprint(scenario.Root, "probe", try); wire.Owner(logs, name) == group {
+			return name
+		}
+	}
 }
 
 // ask tries an exchange with one node after another, until it succeeds.
