@@ -278,6 +278,6 @@ func (c *crowd) delivered(i uint32, m *wire.Delivery, began time.Duration) {
 		Session: uint64(r.Session), Request: uint64(r.Request), Payload: r.Payload,
 	})
 	if c.shard.now() >= scenario.Seconds(c.shard.s.Warmup) {
-		c.results[e.table].Lag.Add(time.Since(from))
+		c.shard.noteHeard(&c.results[e.table], int(e.table), time.Since(from))
 	}
 }

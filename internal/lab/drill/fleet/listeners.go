@@ -147,6 +147,12 @@ func (a *audience) start(ctx context.Context) error {
 	return err
 }
 
+// noteHeard counts a record that a listener of one table has just got.
+func (s *Shard) noteHeard(result *record.Listeners, table int, lag time.Duration) {
+	result.Lag.Add(lag)
+	result.Done.Add(s.now() - scenario.Seconds(s.s.Groups[s.s.Listeners[table].Source].Start.Lo))
+}
+
 func (a *audience) listen(ctx context.Context, l *listener, spec *scenario.Listeners) {
 	result, now := &a.results[l.table], a.shard.now
 	begin := spec.Start.Lo + (spec.Start.Hi-spec.Start.Lo)*float64(l.index)/float64(spec.Count)
@@ -170,7 +176,7 @@ func (a *audience) listen(ctx context.Context, l *listener, spec *scenario.Liste
 		}
 		a.mu.Lock()
 		for i := 0; i < len(batch.Records) && !behind && now() >= scenario.Seconds(a.shard.s.Warmup); i++ {
-			result.Lag.Add(arrived.Sub(batch.Records[i].Time))
+			a.shard.noteHeard(result, l.table, arrived.Sub(batch.Records[i].Time))
 		}
 		if behind && batch.CaughtUp {
 			result.CatchUp.Add(now() - pauseEnd)

@@ -64,6 +64,10 @@ func (m *meter) latency(group int, due, latency, ready time.Duration) {
 		window := record.Grow(&g.Windows, int(due/record.Window))
 		window.Due.Add(latency)
 		window.Ready.Add(ready)
+		if latency != record.Forever {
+			latency += due % record.Window
+		}
+		window.Done.Add(latency)
 	}
 }
 

@@ -65,3 +65,13 @@ func TestSocketsCountDeadConnections(t *testing.T) {
 		t.Errorf("300,000 gateways, 90,000 outages and about 18,000 throwaways need %d sockets", got)
 	}
 }
+
+func TestWritesAreDoneFromTheStartOfTheirWindow(t *testing.T) {
+	_, s := builtIn(t, "ten-million")
+	m := newMeter(s, 0, 1)
+	m.write(0, 48*time.Second, 51*time.Second, 48*time.Second, 48*time.Second)
+	m.failed(0, 49*time.Second, true)
+	if done := &m.result.Groups[0].Windows[4].Done; done.Quantile(0.5) != 11*time.Second || done.Quantile(1) != record.Forever {
+		t.Errorf("half were done after %v, and all after %v", done.Quantile(0.5), done.Quantile(1))
+	}
+}

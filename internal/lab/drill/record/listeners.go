@@ -7,6 +7,8 @@ type Listeners struct {
 	Until uint64
 	// Lag is from a record's time to its listener having it, but for those that a pause held up.
 	Lag Histogram
+	// Done is the same from when the group that writes those records starts.
+	Done Histogram
 	// CatchUp is from the end of the pause to each listener's having caught up.
 	CatchUp Histogram
 }

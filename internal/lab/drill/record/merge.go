@@ -12,6 +12,7 @@ func Grow[T any](s *[]T, i int) *T {
 func (l *Latencies) Merge(o *Latencies) {
 	l.Due.Merge(&o.Due)
 	l.Ready.Merge(&o.Ready)
+	l.Done.Merge(&o.Done)
 }
 
 // Merge adds o to g.

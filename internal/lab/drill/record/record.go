@@ -89,8 +89,8 @@ type Group struct {
 	FirstAck, Backlog Histogram
 }
 
-// Latencies are the two latencies of the scenario format.
-type Latencies struct{ Due, Ready Histogram }
+// Latencies are the two latencies of the scenario format. Done is from the start of a write's window to its acknowledgement.
+type Latencies struct{ Due, Ready, Done Histogram }
 
 // Second is one second of the run, for all groups.
 type Second struct {

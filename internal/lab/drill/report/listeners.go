@@ -14,6 +14,7 @@ type Listeners struct {
 	Played  int        `json:"played"` // fewer than Count in a large warm run; the other figures are of these
 	Records uint64     `json:"records"`
 	Lag     Quantiles  `json:"lag"`
+	Done    Quantiles  `json:"done"` // from the start of the group that writes to them
 	CatchUp *Quantiles `json:"catch_up,omitempty"`
 }
 
@@ -24,9 +25,10 @@ func mergeListeners(set *record.Set) map[string]Listeners {
 		for _, shard := range set.Shards {
 			sum.Heard.Add(shard.Listeners[i].Heard)
 			sum.Lag.Merge(&shard.Listeners[i].Lag)
+			sum.Done.Merge(&shard.Listeners[i].Done)
 			sum.CatchUp.Merge(&shard.Listeners[i].CatchUp)
 		}
-		figures := Listeners{Count: l.Count, Played: set.Scenario.Groups[l.Source].Listening(), Records: sum.Heard.Count, Lag: quantiles(&sum.Lag)}
+		figures := Listeners{Count: l.Count, Played: set.Scenario.Groups[l.Source].Listening(), Records: sum.Heard.Count, Lag: quantiles(&sum.Lag), Done: quantiles(&sum.Done)}
 		if l.PauseLength > 0 {
 			figures.CatchUp = new(quantiles(&sum.CatchUp))
 		}

@@ -63,7 +63,7 @@ func (r *Report) listEvents(s *scenario.Scenario) {
 }
 
 func quantiles(h *record.Histogram) Quantiles {
-	return Quantiles{h.Total(), millis(h.Quantile(0.5)), millis(h.Quantile(0.99)), millis(h.Quantile(0.999)), millis(h.Quantile(1))}
+	return Quantiles{h.Total(), millis(h.Quantile(0.5)), millis(h.Quantile(0.9)), millis(h.Quantile(0.99)), millis(h.Quantile(0.999)), millis(h.Quantile(1))}
 }
 
 func latencies(l *record.Latencies) Latencies {
@@ -107,7 +107,7 @@ func (r *Report) mergeGroup(set *record.Set, index int) {
 	var all record.Latencies
 	for i := range sum.Windows {
 		all.Merge(&sum.Windows[i])
-		if w := (Window{float64(i) * record.Window.Seconds(), latencies(&sum.Windows[i])}); w.Latency.Count > 0 {
+		if w := (Window{float64(i) * record.Window.Seconds(), latencies(&sum.Windows[i]), quantiles(&sum.Windows[i].Done)}); w.Latency.Count > 0 {
 			g.Windows = append(g.Windows, w)
 			g.WorstWindowP99 = max(g.WorstWindowP99, w.ReadyLatency.P99)
 		}

@@ -113,12 +113,14 @@ type Latencies struct {
 type Window struct {
 	From float64 `json:"from_s"`
 	Latencies
+	Done Quantiles `json:"done_ms"` // from the window's start to each acknowledgement
 }
 
 // Quantiles describes some durations. All are 0 if Count is.
 type Quantiles struct {
 	Count uint64 `json:"count"`
 	P50   Millis `json:"p50"`
+	P90   Millis `json:"p90"`
 	P99   Millis `json:"p99"`
 	P999  Millis `json:"p999"`
 	Max   Millis `json:"max"`
