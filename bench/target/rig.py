@@ -1,16 +1,19 @@
 #!/usr/bin/env python3
 """Runs an audited drill on separate machines. README.md in this folder has the steps.
 
-It never reaches another machine, except to download the records. You run it on each, and apply the faults.
+It never reaches another machine, except to download records and settings. You run it on each, and apply the faults.
 """
 
 import argparse
 import gzip
+import io
+import json
 import os
 import shutil
 import signal
 import subprocess
 import sys
+import tarfile
 import time
 import tomllib
 import urllib.request
@@ -21,6 +24,7 @@ from typing import Any
 
 Table = dict[str, Any]
 RECORDS_PORT = 7399
+DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 def load(path: Path) -> Table:
@@ -31,31 +35,51 @@ def host_of(address: str) -> str:
     return address.rpartition(":")[0].strip("[]")
 
 
-def prepare(layout_file: Path, program: Path, kit: Path) -> None:
+def run(program: Path, *args: str | Path) -> bytes:
+    done = subprocess.run([program, *args], capture_output=True, check=False)
+    if done.returncode != 0:
+        sys.exit((done.stdout + done.stderr).decode())
+    return done.stdout
+
+
+def private_edges(layout: Table) -> tuple[list[str], list[str]]:
+    """The audit reads through an edge on each replica's and observer's machine. Returns those hosts, and the ones that have none of the fleet's."""
+    sites = layout["site"].values()
+    readers = list(dict.fromkeys([host for site in sites for host in site["replicas"] + site.get("added", [])] + layout["observers"]))
+    return readers, [host for host in readers if all(host not in site["edges"] for site in sites)]
+
+
+def prepare(layout_file: Path, program: Path, kit: Path, driver: Path | None) -> None:
     """Makes the folder that every machine needs."""
     layout = load(layout_file)
     kit.mkdir(mode=0o700, parents=True)
     here = Path(__file__).parent
     for source, name in (layout_file, "layout.toml"), (program, "harrowgate"), (here / "rig.py", "rig.py"), (here / "watch.py", "watch.py"):
         shutil.copy(source, kit / name)
+    if driver:
+        shutil.copy(driver, kit / "driver")
+    else:
+        (kit / "driver").symlink_to("harrowgate")
 
-    def run(*args: str | Path) -> bytes:
-        done = subprocess.run([kit / "harrowgate", *args], capture_output=True, check=False)
-        if done.returncode != 0:
-            sys.exit(done.stderr.decode())
-        return done.stdout
-
-    (kit / "scenario.toml").write_bytes(run("drill", layout["scenario"], "--show"))
+    (kit / "scenario.toml").write_bytes(run(kit / "driver", "drill", layout["scenario"], "--show"))
     cluster, sites = kit / "cluster", layout["site"]
     edges = [host for site in sites.values() for host in site["edges"]]
     placement = [f"--site={name}={','.join(site['replicas'])}" for name, site in sites.items()]
-    run("init", "--dir", cluster, *placement, "--edges", ",".join(edges), *layout.get("init", []))
+    run(program, "init", "--dir", cluster, *placement, "--edges", ",".join(edges), *layout.get("init", []))
+    for host in private_edges(layout)[1]:
+        run(program, "add-edge", host, "--dir", cluster, "--timeout", "1ms")
+    # init would deal replicas over the hosts that are to be added, if it were told of them.
+    text = (cluster / "cluster.toml").read_text()
+    for name, site in sites.items():
+        if "added" in site:
+            text = text.replace(f"\n{name} = [", f"\n{name} = [" + "".join(f"'{host}', " for host in site["added"]), 1)
+    (cluster / "cluster.toml").write_text(text)
+    write_views(kit, layout)
 
-    # The audit reads through an edge on each replica's and observer's machine. Those that have none of the fleet's get their own.
-    readers = list(dict.fromkeys([host for site in sites.values() for host in site["replicas"]] + layout["observers"]))
-    private = [host for host in readers if host not in edges]
-    for host in private:
-        run("add-edge", host, "--dir", cluster, "--timeout", "1ms")
+
+def write_views(kit: Path, layout: Table) -> None:
+    """Makes a cluster's folder for each part of the drill, which lists only the edges that it is to use."""
+    cluster, (readers, private) = kit / "cluster", private_edges(layout)
     head, *listed = (cluster / "cluster.toml").read_text().split("[[edge]]")
     edge_on = {host_of(edge["binary"]): text for edge, text in zip(load(cluster / "cluster.toml")["edge"], listed, strict=True)}
     public = len(listed) - len(private)
@@ -64,7 +88,7 @@ def prepare(layout_file: Path, program: Path, kit: Path) -> None:
     views |= {f"region-{i}": listed[i:public:regions] for i in range(regions)}
     for name, some in views.items():
         view = kit / "views" / name
-        shutil.copytree(cluster / "authority", view / "authority")
+        shutil.copytree(cluster / "authority", view / "authority", dirs_exist_ok=True)
         shutil.copy(cluster / "admin.pem", view)
         (view / "cluster.toml").write_text("[[edge]]".join([head, *some]))
 
@@ -74,12 +98,20 @@ class Machine:
 
     def __init__(self, host: str, data: Path, work: Path) -> None:
         self.kit, self.host, self.data, self.work = Path(__file__).resolve().parent, host, data, work
-        self.layout, self.cluster = load(self.kit / "layout.toml"), load(self.kit / "cluster" / "cluster.toml")
-        self.program, self.records = self.kit / "harrowgate", work / "records"
-        self.groups = max(1, len(self.cluster.get("groups", [])))
+        self.layout = load(self.kit / "layout.toml")
+        self.program, self.driver, self.records = self.kit / "harrowgate", self.kit / "driver", work / "records"
+        self.read_cluster()
         if host not in [at for _, at in self.nodes()] + self.layout["load"]:
             sys.exit(f"{host} is not in the layout")
         self.records.mkdir(parents=True, exist_ok=True)
+
+    def read_cluster(self) -> None:
+        self.cluster = load(self.kit / "cluster" / "cluster.toml")
+        self.groups = max(1, len(self.cluster.get("groups", [])))
+
+    def download(self, host: str, name: str) -> bytes:
+        with DIRECT.open(f"http://{host}:{RECORDS_PORT}/{name}", timeout=60) as response:
+            return bytes(response.read())
 
     def replicas(self) -> Iterator[tuple[str, str]]:
         size = len(self.cluster["replica"]) // self.groups
@@ -120,19 +152,54 @@ class Machine:
             pid = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=environment, start_new_session=True).pid
         (self.work / f"{name}.pid").write_text(f"{pid}\n" + "".join(f"{word}\0" for word in command[1:]))
 
+    def start_node(self, name: str, source: Path) -> None:
+        if not (self.data / name).exists():
+            shutil.copytree(source, self.data / name)
+            subprocess.run(["sync", "--file-system", self.data], check=True)
+        self.start(name, self.program, name.split("-")[0], "--dir", self.data / name)
+
     def up(self) -> None:
         """Starts whatever should be running and is not, so it also follows a power cut."""
         mine = [name for name, host in self.nodes() if host == self.host]
         for name in mine:
-            if not (self.data / name).exists():
-                shutil.copytree(self.kit / "cluster" / name, self.data / name)
-                subprocess.run(["sync", "--file-system", self.data], check=True)
-            self.start(name, self.program, name.split("-")[0], "--dir", self.data / name)
+            self.start_node(name, self.kit / "cluster" / name)
         self.start("records", sys.executable, "-m", "http.server", "--bind", self.layout.get("bind", self.host), "-d", self.records, str(RECORDS_PORT))
         metrics = [f"{name}={load(self.data / name / 'node.toml')['listen']['metrics']}" for name in mine]
         self.start("watch", sys.executable, self.kit / "watch.py", "record", self.work, "--nodes", *metrics, "--profiles", *self.layout.get("profiles", []))
         if (self.work / "start").exists():
             self.start_parts("witness")
+
+    def split(self) -> None:
+        """Leaves group 0 only commands. The first observer's machine is the operator's, and the others copy its folder."""
+        folder, operator = self.kit / "cluster", self.layout["observers"][0]
+        hosts = [host for site in self.layout["site"].values() for host in site.get("added", [])]
+        for step in "planned", "done":
+            if self.host == operator:
+                run(self.program, "status", "--wait", "--timeout=1m", "--dir", folder)
+                answer = run(self.program, "split", "0", "--all", "--replicas", ",".join(hosts), "--json", "--dir", folder)
+                (folder / "split.json").write_bytes(answer)
+                with tarfile.open(self.work / "folder.tar", "w") as archive:
+                    archive.add(folder, ".")
+                (self.work / "folder.tar").rename(self.records / f"{step}.tar")
+            else:
+                with tarfile.open(fileobj=io.BytesIO(self.await_file(operator, f"{step}.tar"))) as archive:
+                    archive.extractall(folder)
+            for replica in json.loads((folder / "split.json").read_text())["new"]:
+                if replica["host"] == self.host:
+                    self.start_node(replica["name"], folder / Path(replica["dir"]).name)
+        self.read_cluster()
+        write_views(self.kit, self.layout)
+        self.signal("watch", signal.SIGKILL)  # it starts again below, with the new replica
+        while self.running("watch"):
+            time.sleep(0.05)
+        self.up()
+
+    def await_file(self, host: str, name: str) -> bytes:
+        for _ in range(450):
+            with suppress(OSError):
+                return self.download(host, name)
+            time.sleep(0.2)
+        sys.exit(f"{host} has not offered {name} within 90 s")
 
     def start_parts(self, kind: str = "") -> None:
         warm = ["--warm"] if self.layout.get("warm", True) else []
@@ -141,7 +208,7 @@ class Machine:
             record = self.records / f"{name}.json.gz"
             if host == self.host and name.startswith(kind) and not record.exists():
                 profile = [f"--cpu-profile={self.work / name}.pprof"] if name in ("shard-0", "observer-0") else []
-                self.start(name, self.program, "drill", *args, *shared, *profile, "--out", record)
+                self.start(name, self.driver, "drill", *args, *shared, *profile, "--out", record)
 
     def play(self, start: int) -> None:
         if busy := [name for name, _, _ in self.parts() if self.running(name)]:
@@ -165,15 +232,13 @@ class Machine:
         gathered = self.work / "gathered"
         shutil.rmtree(gathered, ignore_errors=True)
         gathered.mkdir()
-        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         for name, host, _ in self.parts():
             try:
-                with direct.open(f"http://{host}:{RECORDS_PORT}/{name}.json.gz", timeout=60) as record:
-                    (gathered / f"{name}.json.gz").write_bytes(record.read())
+                (gathered / f"{name}.json.gz").write_bytes(self.download(host, f"{name}.json.gz"))
             except OSError as error:  # the audit decides whether it can do without
                 print(f"no record of {name} from {host}: {error}", file=sys.stderr)
         outputs = [f"--report={self.work / 'report.json'}", f"--html={self.work / 'report.html'}"]
-        sys.exit(subprocess.call([self.program, "drill", "merge", gathered, *outputs, *(f"--fault={text}" for text in faults)]))
+        sys.exit(subprocess.call([self.driver, "drill", "merge", gathered, *outputs, *(f"--fault={text}" for text in faults)]))
 
     def collect(self, folder: Path) -> None:
         folder.mkdir(parents=True, exist_ok=True)
@@ -182,12 +247,21 @@ class Machine:
                 (folder / f"{file.name}.gz").write_bytes(gzip.compress(file.read_bytes()))
             elif file.suffix == ".pprof" or file.stem in ("start", "report"):
                 shutil.copy(file, folder)
+        for file in self.records.glob("shard-*.json.gz"):  # their times, which tell one region from another
+            shard = json.loads(gzip.decompress(file.read_bytes()))["Shard"]
+            times = {key: shard.get(key) for key in ("Groups", "Listeners", "Orders", "Behind")}
+            (folder / file.name).write_bytes(gzip.compress(json.dumps(times).encode()))
+        shutil.copy(self.kit / "scenario.toml", folder)
+        (folder / "processor").write_text(Path("/proc/cpuinfo").read_text().split("flags")[0])
+
+    def signal(self, name: str, number: int) -> None:
+        if pid := self.running(name):
+            with suppress(ProcessLookupError):
+                os.kill(pid, number)
 
     def signal_all(self, number: int) -> None:
         for file in self.work.glob("*.pid"):
-            if pid := self.running(file.stem):
-                with suppress(ProcessLookupError):
-                    os.kill(pid, number)
+            self.signal(file.stem, number)
 
     def freeze(self) -> None:
         self.signal_all(signal.SIGSTOP)
@@ -206,6 +280,7 @@ def main() -> None:
     preparing = verbs.add_parser("prepare", help="make the kit, on the operator's machine")
     for name in "layout_file", "program", "kit":
         preparing.add_argument(name, type=path)
+    preparing.add_argument("--driver", type=path, help="another build to play the drill, so that two builds of the servers can get the same load")
 
     def on_machine(verb: str, purpose: str) -> argparse.ArgumentParser:
         p = verbs.add_parser(verb, help=purpose)
@@ -215,6 +290,7 @@ def main() -> None:
         return p
 
     on_machine("up", "start this machine's nodes, and after a fault its witnesses")
+    on_machine("split", "give group 0's gateways to a new group, on the hosts that the layout calls added")
     on_machine("play", "start its parts of the drill").add_argument("start", type=int, help="of the run, in Unix seconds")
     on_machine("wait", "wait for those parts to end")
     on_machine("report", "on one machine: gather the records and audit them").add_argument("faults", nargs="*", help="as for drill merge --fault")

@@ -33,9 +33,13 @@ def rows(path: str) -> list[list[str]]:
 
 def machine() -> Iterator[tuple[str, float]]:
     """Yields the kernel's counters. As in Prometheus, a name with _total only grows."""
-    user, nice, system, _, _, irq, softirq, steal = map(int, rows("/proc/stat")[0][1:9])
+    user, nice, system, idle, iowait, irq, softirq, steal = map(int, rows("/proc/stat")[0][1:9])
     yield "cpu.all_total", (user + nice + system + irq + softirq) / TICKS
-    yield "cpu.stolen_total", steal / TICKS
+    for name, ticks in ("stolen", steal), ("user", user + nice), ("kernel", system + irq + softirq), ("idle", idle), ("iowait", iowait):
+        yield f"cpu.{name}_total", ticks / TICKS
+    for resource in "cpu", "io":
+        with suppress(OSError):  # not every kernel has these
+            yield f"stalled.{resource}_total", int(rows(f"/proc/pressure/{resource}")[0][-1].removeprefix("total=")) / 1e6
     for name, *n in rows("/proc/net/dev")[2:]:
         if name != "lo":
             for what, column in ("bytes_in", 0), ("packets_in", 1), ("bytes_out", 8), ("packets_out", 9), ("dropped_out", 11):
@@ -43,6 +47,7 @@ def machine() -> Iterator[tuple[str, float]]:
     for _, _, name, *n in rows("/proc/diskstats"):
         yield f"disk.{name}.read_total", int(n[2]) * 512
         yield f"disk.{name}.written_total", int(n[6]) * 512
+        yield f"disk.{name}.busy_total", int(n[9]) / 1000
     snmp = rows("/proc/net/snmp")
     for names, values in zip(snmp[::2], snmp[1::2], strict=True):
         for name, value in zip(names, values, strict=True):
@@ -59,6 +64,7 @@ def processes(work: Path) -> Counter[str]:
             kind = file.stem.split("-")[0]
             if kind not in ("watch", "records"):
                 sums.update({f"cpu.{kind}_total": (int(stat[11]) + int(stat[12])) / TICKS, f"memory.{kind}": int(stat[21]) * PAGE})
+                sums.update({f"cpu.{kind}.user_total": int(stat[11]) / TICKS})
     return sums
 
 
@@ -71,7 +77,7 @@ def get(url: str, timeout: float) -> bytes:
 
 def metrics(node: str, address: str) -> Iterator[tuple[str, float]]:
     for line in get(f"http://{address}/metrics", 0.5).decode().splitlines():
-        if line.startswith(("harrowgate_", "go_gc_duration_seconds_count")) and "_bucket" not in line:
+        if line.startswith(("harrowgate_", "go_gc_duration_seconds_count", "go_memstats_heap_inuse")) and ("_bucket" not in line or "edge_answer" in line):
             name, _, value = line.removeprefix("harrowgate_").rpartition(" ")
             yield f"{node}.{name}", float(value)
 
@@ -79,6 +85,8 @@ def metrics(node: str, address: str) -> Iterator[tuple[str, float]]:
 def profile(work: Path, node: str, address: str, at: int, seconds: int) -> None:
     if data := get(f"http://{address}/debug/pprof/profile?seconds={seconds}", seconds + 30):
         (work / f"{node}.{at}.pprof").write_bytes(data)
+    if data := get(f"http://{address}/debug/pprof/heap", 30):
+        (work / f"{node}.{at}.heap.pprof").write_bytes(data)
 
 
 def record(work: Path, nodes: list[str], profiles: list[str]) -> None:
@@ -117,7 +125,7 @@ def samples(folder: Path) -> Iterator[Sample]:
 
 def figure(name: str, span: list[Sample]) -> float:
     """Returns a counter's mean rate, or a gauge's highest value."""
-    if re.search(r"_(total|sum|count)\b", name):
+    if re.search(r"_(total|sum|count|bucket)\b", name):
         return sum(max(0, b.get(name, 0) - a.get(name, 0)) for a, b in pairwise(span)) / (span[-1]["time"] - span[0]["time"])
     return max(sample.get(name, 0) for sample in span[1:])
 
