@@ -12,7 +12,7 @@ import (
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
-	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -234,7 +234,7 @@ func TestTheSignerHearsOfARenewalThoughItAndTheEdgeDieJustThen(t *testing.T) {
 	w := startSigning(t)
 	first := w.due("gw", "gw.pem")
 	credential, err := client.ParseCredential(first.PEM())
-	w.must(err, w.Config.Record([]config.Grant{config.GrantOf(first)}))
+	w.must(err, registry.Of(w.Config).Record([]registry.Grant{registry.GrantOf(first)}))
 	saved := make(chan error, 1)
 	credential.SaveRenewals(func([]byte) error {
 		saved <- errors.Join(w.Signer.Kill(), w.Edges[0].Kill())
@@ -248,7 +248,7 @@ func TestTheSignerHearsOfARenewalThoughItAndTheEdgeDieJustThen(t *testing.T) {
 	w.command(listOf("status", "--wait", "--timeout", "55s"))
 	w.must(w.Edges[0].Kill(), w.Edges[0].Start(), w.Signer.Start())
 	w.eventually("the renewal is recorded", func() error {
-		register, err := w.Config.Register(listOf("gw"))
+		register, err := registry.Of(w.Config).Register(listOf("gw"))
 		if err == nil && register.Grants["gw"][0].Seen == nil {
 			err = errors.New("it is not")
 		}

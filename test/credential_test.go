@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/lab/local"
-	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -78,7 +78,7 @@ func TestRevokeFailsForANameThatNobodyHas(t *testing.T) {
 	c.command(argv("credential revoke unrecorded edge-0"))
 
 	tomorrow := uint64(time.Now().Add(24 * time.Hour).UnixNano())
-	c.must(c.Config.Record([]config.Grant{{Name: "early", Role: pki.RoleGateway, Issued: tomorrow}}))
+	c.must(registry.Of(c.Config).Record([]registry.Grant{{Name: "early", Role: pki.RoleGateway, Issued: tomorrow}}))
 	c.command(argv("credential revoke early"))
 	if seen, err := c.Admin.InspectPrimary(c.ctx(), "early"); err != nil || seen.RevokedBefore <= tomorrow {
 		t.Errorf("it is revoked only before %d: %v", seen.RevokedBefore, err)

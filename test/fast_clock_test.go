@@ -17,6 +17,7 @@ import (
 	"corvale.example/harrowgate/internal/lab/mqttclient"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/issuing"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/renewal"
@@ -25,11 +26,11 @@ import (
 )
 
 // issueAhead writes NAME.pem as a machine does whose clock is an hour ahead, and which reaches no cluster.
-func (w workbench) issueAhead(name string) []config.Grant {
+func (w workbench) issueAhead(name string) []registry.Grant {
 	w.t.Helper()
 	ahead, err := w.Authority.Issue(pki.Identity{Name: name, Role: pki.RoleGateway, Issued: uint64(time.Now().Add(time.Hour).UnixNano())})
 	w.must(err, os.WriteFile(w.path(name+".pem"), ahead.PEM(), 0o600))
-	return []config.Grant{config.GrantOf(ahead)}
+	return []registry.Grant{registry.GrantOf(ahead)}
 }
 
 func (w workbench) awaitRevoked(file string) {
@@ -43,13 +44,13 @@ func (w workbench) awaitRevoked(file string) {
 func TestARevocationCoversACertificateFromAFastClock(t *testing.T) {
 	w := start(t, oneSmallGroup).workbench()
 	night := w.anotherOperator("night")
-	w.must(w.Config.Record(w.issueAhead("listed")))
+	w.must(registry.Of(w.Config).Record(w.issueAhead("listed")))
 	w.command(argv("credential revoke listed"))
 	w.issueAhead("met")
 	w.handshake("met.pem")
 	night.command(argv("credential revoke met --allow-unknown"))
 
-	w.must(w.Config.Record(w.issueAhead("pending")), w.EachReplica((*local.Replica).Kill))
+	w.must(registry.Of(w.Config).Record(w.issueAhead("pending")), w.EachReplica((*local.Replica).Kill))
 	w.commandFails(argv("credential revoke pending --timeout 100ms"), "pending")
 	w.must(w.EachReplica((*local.Replica).Start))
 	w.ready()

@@ -10,6 +10,7 @@ import (
 	"corvale.example/harrowgate/internal/lab/releases"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/ops/salvage"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -68,12 +69,12 @@ func TestAnInterruptedSalvageOfAGroupIsNotTakenForTheSurvivor(t *testing.T) {
 	first, err := salvage.RunGroup(&folder, salvage.Survivor{Place: folder.Place(1, survivor.Index%3), Data: survivor.Data}, nil, false)
 	c.must(err)
 
-	original := filepath.Join(c.Dir, config.ReplacedFolder, survivor.Name+"-unfinished", "data")
+	original := filepath.Join(c.Dir, folders.ReplacedFolder, survivor.Name+"-unfinished", "data")
 	c.commandFails([]string{"salvage", survivor.Name}, original)
 	if second := commandJSON[salvage.Report](c, "salvage", survivor.Name, "--data", original); second.Through != first.Through {
 		t.Errorf("after %+v came %+v", first, second)
 	}
-	if left, _ := filepath.Glob(filepath.Join(c.Dir, config.ReplacedFolder, "*-unfinished")); len(left) > 0 {
+	if left, _ := filepath.Glob(filepath.Join(c.Dir, folders.ReplacedFolder, "*-unfinished")); len(left) > 0 {
 		t.Errorf("the salvage left %v", left)
 	}
 }
@@ -83,7 +84,7 @@ func TestARefusedSalvageMovesNoData(t *testing.T) {
 	group := c.Group(1)
 	c.must(local.Each(group[:2], (*local.Replica).Kill))
 	c.commandFails([]string{"salvage", group[0].Name}, "stop that replica first")
-	if _, err := os.Stat(filepath.Join(c.Dir, config.ReplacedFolder)); err == nil {
+	if _, err := os.Stat(filepath.Join(c.Dir, folders.ReplacedFolder)); err == nil {
 		t.Error("data was set aside")
 	}
 }

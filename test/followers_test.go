@@ -13,12 +13,14 @@ import (
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 // recordFollower adds a gateway to a folder's register and tells nobody, as an earlier version did.
 func (c *cluster) recordFollower(folder config.Cluster, name string) {
-	c.must(folder.Record([]config.Grant{{
+	c.must(registry.Of(folder).Record([]registry.Grant{{
 		Name: name, Role: pki.RoleGateway, Follow: []string{"commands/" + name + "/"},
 		Issued: uint64(time.Now().UnixNano()), Lifetime: config.Duration{Duration: time.Hour},
 	}}))
@@ -83,7 +85,9 @@ func TestAFollowerIsIssuedOnlyOnceTheClusterHoldsItsRecords(t *testing.T) {
 
 	far.command(argv("credential revoke stolen"))
 	c.must(c.EachReplica((*local.Replica).Kill))
-	registers := func() int64 { return c.Config.RegisterSize() + config.Cluster{Dir: far.Dir}.RegisterSize() }
+	registers := func() int64 {
+		return registry.Of(c.Config).RegisterSize() + registry.Of(config.Cluster{Dir: far.Dir}).RegisterSize()
+	}
 	before := registers()
 	unused.commandFails(issue("new", "refused"), "nothing was issued")         // it has never seen the cluster
 	c.commandFails(issue("new", "refused", "--offline"), "nothing was issued") // it has replicas' logs
@@ -104,14 +108,14 @@ func TestAnIssueThatFailsLeavesNoHoldThatCannotBeEnded(t *testing.T) {
 
 	// What a command has done that is killed once the cluster has agreed.
 	now := uint64(time.Now().UnixNano())
-	c.must(config.Cluster{Dir: far.Dir}.NoteHolds([]string{"killed"}, now))
+	c.must(registry.Of(config.Cluster{Dir: far.Dir}).NoteHolds([]string{"killed"}, now))
 	c.must(c.Admin.Hold(c.ctx(), []admin.Follower{{Name: "killed", Issued: now, Follow: []string{"commands/killed/"}}}))
 	warns := func() bool {
 		args := far.folderArgs("status")
 		text, _ := exec.CommandContext(c.ctx(), args[0], args[1:]...).CombinedOutput()
 		return strings.Contains(string(text), `has not finished for 1 gateways, such as ["killed"]`)
 	}
-	running, err := (&config.Cluster{Dir: far.Dir}).Lock(c.ctx(), func() {})
+	running, err := folders.Lock(c.ctx(), (&config.Cluster{Dir: far.Dir}), func() {})
 	c.must(err)
 	if warns() {
 		t.Error("status names the gateway while the command still runs")

@@ -7,6 +7,7 @@ import (
 
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
 )
 
 // killAtEachWrite kills a command at its first file write, runs it again to its second, and so on. line returns nil once there is nothing left to run.
@@ -53,7 +54,7 @@ func TestGoingBackCanBeKilledAtEveryFileWriteAndRunAgain(t *testing.T) {
 		c.must(local.Each(c.Group(1), (*local.Replica).Kill))
 		c.killAtEachWrite(func() []string {
 			args := []string{"salvage", survivor.Name}
-			if original := c.Config.Unfinished(survivor.Index); original != "" {
+			if original := folders.Unfinished(c.Config, survivor.Index); original != "" {
 				return append(args, "--data", original) // as its error says
 			}
 			return args

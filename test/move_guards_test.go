@@ -10,6 +10,7 @@ import (
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -83,7 +84,7 @@ func TestARenewalDoesNotDefeatAMove(t *testing.T) {
 	m.operator.command(argv("move 2 --host 127.0.0.2"))
 	m.operator.commandFails(argv("renew"), "replica-2 has yet to move")
 
-	_, err := m.Config.Renew(m.Authority, old.Name) // as if another operator's "renew" had run at the same moment
+	_, err := folders.Renew(m.Config, m.Authority, old.Name) // as if another operator's "renew" had run at the same moment
 	m.must(err)
 	m.must(old.Stop(), old.Start())
 	m.ready()

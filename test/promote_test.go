@@ -17,6 +17,8 @@ import (
 
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/ops/standby"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
@@ -180,7 +182,7 @@ func TestAPromotionTakesTheNewerCopyOfTheOldFolder(t *testing.T) {
 	east.command(argv("credential issue valve --role gateway --all-topics --follow commands/valve/ --out " + filepath.Join(t.TempDir(), "valve.pem")))
 	west.awaitStandby(east.awaitBackup(to))
 	west.commandFails(argv("standby status"), "newer authority", "lacks credentials")
-	west.must(east.Config.CopyTo(filepath.Join(west.Dir, "parent")))
+	west.must(folders.CopyTo(east.Config, filepath.Join(west.Dir, "parent")))
 	west.command(argv("standby status"))
 	west.command(argv("credential issue western --role consumer --all-topics --out " + filepath.Join(t.TempDir(), "western.pem")))
 	west.command(argv("promote --rehearsal"), filepath.Join("west", "parent"))
@@ -192,7 +194,7 @@ func TestAStandbyThatGrowsUnderANewerAuthorityIsPromoted(t *testing.T) {
 	east.command(argv("authority rotate"))
 	east.command(argv("authority retire --force"))
 	own := filepath.Join(west.Dir, "authority")
-	west.must(east.Config.CopyTo(filepath.Join(west.Dir, "parent")), exec.Command("cp", "-a", filepath.Join(east.Dir, "authority")+"/.", own).Run())
+	west.must(folders.CopyTo(east.Config, filepath.Join(west.Dir, "parent")), exec.Command("cp", "-a", filepath.Join(east.Dir, "authority")+"/.", own).Run())
 	east.resize("split 0")
 	split := east.awaitBackup(to)
 	west.awaitStandby(split)
@@ -206,12 +208,12 @@ func TestAPromotionHasWhatEitherCopyOfTheOldFolderRecorded(t *testing.T) {
 	east, to, out := startCalm(t, local.Options{Replicas: 3, Edges: 1}), t.TempDir(), filepath.Join(t.TempDir(), "west")
 	east.command([]string{"backup", "--to", to, "--timeout", "50s"})
 	deleted, added := newFactoryCertificate(east), newFactoryCertificate(east)
-	east.must(east.Config.AddFactories(deleted))
+	east.must(registry.Of(east.Config).AddFactories(deleted))
 	origin := east.elsewhere()
 	origin.command([]string{"standby", "--out", out, "--from", to})
 	west, hourAgo := east.launchSuccessor(out), time.Now().Add(-time.Hour)
 	east.must(os.Chtimes(filepath.Join(origin.Dir, "authority", "factories.pem"), hourAgo, hourAgo))
-	east.must(os.Remove(filepath.Join(east.Dir, "authority", "factories.pem")), east.Config.AddFactories(added))
+	east.must(os.Remove(filepath.Join(east.Dir, "authority", "factories.pem")), registry.Of(east.Config).AddFactories(added))
 	east.command(argv("credential revoke --allow-unknown stolen"))
 	west.must(exec.Command("cp", "-a", filepath.Join(east.Dir, "authority"), filepath.Join(west.Dir, "parent")).Run())
 	west.awaitStandby("2020-01-01T00:00:00Z")
@@ -229,7 +231,7 @@ func TestAStandbysStatusFailsForCredentialsThatOnlyItsBackupShows(t *testing.T) 
 		_, err := west.tryCommand("standby", "status")
 		return mentions(fmt.Sprint(err), []string{`lacks credentials such as "meter"`})
 	})
-	west.must(east.Config.CopyTo(filepath.Join(west.Dir, "parent")))
+	west.must(folders.CopyTo(east.Config, filepath.Join(west.Dir, "parent")))
 	west.eventually("the standby is ready", func() error { _, err := west.tryCommand("standby", "status"); return err })
 }
 
@@ -238,7 +240,7 @@ func TestAPromotionTrustsNoFactoryThatACopyOfTheOldFolderHasDeleted(t *testing.T
 	stolen := filepath.Join(t.TempDir(), "factory.crt")
 	east.must(os.WriteFile(stolen, pki.CertificatesPEM(newFactoryCertificate(east)...), 0o600))
 	east.command([]string{"enrol", "meter", "--trust", stolen, "--all-topics"})
-	east.must(east.Config.CopyTo(filepath.Join(west.Dir, "parent")), os.Remove(filepath.Join(east.Dir, "authority", "factories.pem")))
+	east.must(folders.CopyTo(east.Config, filepath.Join(west.Dir, "parent")), os.Remove(filepath.Join(east.Dir, "authority", "factories.pem")))
 	west.command([]string{"promote", "--rehearsal", "--parent", east.Dir})
 	west.expectFactories(west.Config)
 }
@@ -248,7 +250,7 @@ func TestAPromotionTrustsAFactoryThatWasDeletedAndTrustedAgain(t *testing.T) {
 	file, factory := filepath.Join(t.TempDir(), "factory.crt"), newFactoryCertificate(east)
 	east.must(os.WriteFile(file, pki.CertificatesPEM(factory...), 0o600))
 	east.command([]string{"enrol", "meter", "--trust", file, "--all-topics"})
-	east.must(os.Remove(filepath.Join(east.Dir, "authority", "factories.pem")), east.Config.CopyTo(filepath.Join(west.Dir, "parent")))
+	east.must(os.Remove(filepath.Join(east.Dir, "authority", "factories.pem")), folders.CopyTo(east.Config, filepath.Join(west.Dir, "parent")))
 	east.command([]string{"enrol", "valve", "--trust", file, "--all-topics"})
 	west.command([]string{"promote", "--rehearsal", "--parent", east.Dir})
 	west.expectFactories(west.Config, factory)

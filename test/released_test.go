@@ -13,6 +13,7 @@ import (
 
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -92,12 +93,12 @@ func openReleased(t *testing.T, files fs.FS) *released {
 	r.must(os.RemoveAll(folder.EdgeDir(0)))
 	folder.Origin, folder.ID, folder.Edges = new(folder.AuthorityID()), status.Cluster, nil
 	authority := r.Authority.For(folder.ID)
-	_, err := folder.AddEdge(authority, edge)
+	_, err := folders.AddEdge(&folder, authority, edge)
 	r.must(err)
-	_, err = folder.Renew(authority, "admin")
+	_, err = folders.Renew(folder, authority, "admin")
 	r.must(err)
 	for i := range folder.Replicas {
-		_, err := folder.ReplaceReplica(i, "127.0.0.1")
+		_, err := folders.ReplaceReplica(&folder, i, "127.0.0.1")
 		r.must(err)
 		data, err := fs.Sub(files, "data-"+strconv.Itoa(i))
 		r.must(err, os.CopyFS(folder.DataDir(i), data))

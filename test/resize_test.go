@@ -15,6 +15,7 @@ import (
 	"corvale.example/harrowgate/internal/lab/local/localtest"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -316,7 +317,7 @@ func TestTheLoserOfTwoResizesAtOnceStops(t *testing.T) {
 	c.must(err)
 	addresses, err := local.FreeAddresses(3)
 	c.must(err)
-	lost, err := folder.PlanLineup(0, config.Lineup{Number: 1, Since: 1, Replicas: addresses}, config.DefaultCopyRate, config.Running{})
+	lost, err := folders.PlanLineup(folder, 0, config.Lineup{Number: 1, Since: 1, Replicas: addresses}, config.DefaultCopyRate, folders.Running{})
 	c.must(err)
 	expectStop := func() {
 		loser := exec.CommandContext(c.ctx(), localtest.Binary(t), "replica", "--dir", lost.ReplicaDir(0))

@@ -16,6 +16,7 @@ import (
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/mqttclient"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/replica/presence"
@@ -169,7 +170,7 @@ func TestTheSignerAndAnAddedEdgeStopTheParentAfterARetirement(t *testing.T) {
 			next.ready()
 			next.replaceAuthorityByForce()
 			next.replaceAuthorityByForce()
-			visitors, err := next.Config.Visitors()
+			visitors, err := folders.Visitors(next.Config)
 			if next.must(err); len(visitors) != 1 || slices.Contains(visitors[0].Certificate().ExtKeyUsage, x509.ExtKeyUsageServerAuth) {
 				t.Errorf("there are %d visitors, or one could pose as an edge", len(visitors))
 			}

@@ -18,6 +18,7 @@ import (
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/local/localtest"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/ops/salvage"
 	"corvale.example/harrowgate/internal/proto/wire"
 	state "corvale.example/harrowgate/internal/replica/broker"
@@ -66,7 +67,7 @@ func TestASalvageHasTheNamesOfEveryHistoryAndNothingOfARehearsal(t *testing.T) {
 }
 
 func (c *cluster) revokedInFolder() (names []string) {
-	revoked, err := c.Config.Revocations()
+	revoked, err := registry.Of(c.Config).Revocations()
 	c.must(err)
 	for _, r := range revoked {
 		names = append(names, r.Name)
@@ -256,7 +257,7 @@ func TestASalvageTakesOverFromOneThatTheLastReleaseMadeWithoutReplacing(t *testi
 	c.must(c.Close())
 	first, report := c.salvageTo()
 	c.must(os.Remove(filepath.Join(c.Dir, "authority", "salvages.txt")))
-	c.must(c.Config.RecordSalvage(config.Salvage{First: report.Resumes, Shared: report.Through, Folder: first})) // as that release wrote it
+	c.must(registry.Of(c.Config).RecordSalvage(registry.Salvage{First: report.Resumes, Shared: report.Through, Folder: first})) // as that release wrote it
 	c.useSuccessor(first, func(next *cluster) {
 		next.expectConsumed("--name billing m/")
 		next.awaitRecordOfName("billing")

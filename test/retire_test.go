@@ -15,7 +15,7 @@ import (
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/edge/signing"
 	"corvale.example/harrowgate/internal/lab/local"
-	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/renewal"
 	"corvale.example/harrowgate/internal/proto/seal"
@@ -50,8 +50,8 @@ func (w workbench) awaitSighting(file string) {
 	w.handshake(file)
 	own := w.credentialIn(file)
 	w.eventually(file+" is seen", func() error {
-		grants, _, err := w.Config.Grants(config.Page{Limit: 100})
-		if err == nil && !slices.ContainsFunc(grants, func(g config.Grant) bool {
+		grants, _, err := registry.Of(w.Config).Grants(registry.Page{Limit: 100})
+		if err == nil && !slices.ContainsFunc(grants, func(g registry.Grant) bool {
 			return g.Issued == own.Issued && g.Seen != nil && g.Seen.Renewed == own.Renewed
 		}) {
 			return errors.New("it is not recorded")
@@ -64,9 +64,9 @@ func TestRetireWaitsForARenewalThatWasNeverSeen(t *testing.T) {
 	w := startSigning(t)
 	first := w.due("meter", "meter.pem")
 	// The register has the certificate as one that has ended, so that the test need not wait for that.
-	grant := config.GrantOf(first)
+	grant := registry.GrantOf(first)
 	grant.Lifetime.Duration = 8 * time.Hour
-	w.must(w.Config.Record([]config.Grant{grant}))
+	w.must(registry.Of(w.Config).Record([]registry.Grant{grant}))
 	w.run("request meter.pem meter | est meter.pem simplereenroll --data-binary @-", "BEGIN CERTIFICATE")
 	w.command(argv("credential list meter"), "valid")
 	w.command(argv("authority rotate"))
@@ -178,7 +178,7 @@ func (w workbench) awaitRecordedCopy() {
 	w.must(err)
 	w.eventually("the signer has recorded the copy", func() error {
 		var behind []renewal.Client
-		err := w.Config.RecordedBehind(authority.Newest(), func(part []renewal.Client) error { behind = append(behind, part...); return nil })
+		err := registry.Of(w.Config).RecordedBehind(authority.Newest(), func(part []renewal.Client) error { behind = append(behind, part...); return nil })
 		return errors.Join(err, mentions(fmt.Sprint(behind), listOf("billing")))
 	})
 }

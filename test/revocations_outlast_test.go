@@ -11,7 +11,7 @@ import (
 
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/admin"
-	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/past"
@@ -182,7 +182,7 @@ func TestARevocationFromAFastClockHidesNoOther(t *testing.T) {
 	next.awaitApplied(stolen)
 	next.commandFails(argv("credential revoke --again"), "struck out")
 	next.command(argv("credential revoke --again"))
-	if recorded, err := next.Config.Revocations(); err != nil || recorded[0].Latest() == uint64(future) {
+	if recorded, err := registry.Of(next.Config).Revocations(); err != nil || recorded[0].Latest() == uint64(future) {
 		t.Errorf("the folder has %v: %v", recorded, err)
 	}
 }
@@ -191,7 +191,7 @@ func TestAnAbandonedReplacementShutsNobodyOut(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	_, backups := c.roles()
 	r := backups[0]
-	c.must(c.Config.RecordRevocations(config.RevocationAsked, []config.Revocation{{Name: r.Name, IssuedBefore: uint64(time.Now().UnixNano())}}))
+	c.must(registry.Of(c.Config).RecordRevocations(registry.RevocationAsked, []registry.Revocation{{Name: r.Name, IssuedBefore: uint64(time.Now().UnixNano())}}))
 	c.commandFails(argv("credential revoke --again"), "NOT revoked")
 	c.must(r.Kill())
 	c.command(argv("credential revoke --again"))
@@ -266,12 +266,12 @@ func TestAPendingReplacementWaitsForTheNewMachine(t *testing.T) {
 
 func TestStatusFindsALapsedRevocationBehindManyNewerOnes(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1})
-	recorded, change := []config.Revocation{{Name: "thief", IssuedBefore: 1}}, admin.Change{}
+	recorded, change := []registry.Revocation{{Name: "thief", IssuedBefore: 1}}, admin.Change{}
 	for i := range admin.MaxRevoke {
 		name := fmt.Sprint("newer-", i)
-		recorded, change.Revoke = append(recorded, config.Revocation{Name: name, IssuedBefore: 2}), append(change.Revoke, admin.Revocation{Name: name, IssuedBefore: 2})
+		recorded, change.Revoke = append(recorded, registry.Revocation{Name: name, IssuedBefore: 2}), append(change.Revoke, admin.Revocation{Name: name, IssuedBefore: 2})
 	}
 	_, err := c.Admin.Commit(c.ctx(), change)
-	c.must(err, c.Config.RecordRevocations(config.RevocationAsked, recorded), c.Config.RecordRevocations(config.RevocationApplied, recorded))
+	c.must(err, registry.Of(c.Config).RecordRevocations(registry.RevocationAsked, recorded), registry.Of(c.Config).RecordRevocations(registry.RevocationApplied, recorded))
 	c.command(argv("status"), "1 revocations from this folder are NOT in force", "thief")
 }

@@ -19,6 +19,7 @@ import (
 	"corvale.example/harrowgate/internal/lab/releases"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/ops/rotating"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
@@ -228,7 +229,7 @@ func TestARotationThatAnotherHasOvertakenChangesNoNode(t *testing.T) {
 		operator := c.copyFolder("*.*", "authority/*")
 		folder, err := config.LoadCluster(operator.Dir)
 		next, rotateErr := c.Authority.Rotate()
-		c.must(err, rotateErr, folder.SaveAuthority(next))
+		c.must(err, rotateErr, registry.Of(folder).SaveAuthority(next))
 		return operator, folder, next
 	}
 	winner, _, authority := begin()

@@ -14,6 +14,7 @@ import (
 
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/ops/salvage"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/replica/past"
@@ -61,7 +62,7 @@ func TestASecondSalvageHoldsCommandsForGatewaysIssuedFromTheFirst(t *testing.T) 
 	c.command([]string{"salvage", "1", "--out", first})
 	earlier, err := config.LoadCluster(first)
 	c.must(err)
-	c.must(earlier.Record([]config.Grant{{Name: "valve", Role: pki.RoleGateway, Issued: 1, Follow: []string{"commands/valve/"}}}))
+	c.must(registry.Of(earlier).Record([]registry.Grant{{Name: "valve", Role: pki.RoleGateway, Issued: 1, Follow: []string{"commands/valve/"}}}))
 	c.command([]string{"salvage", "2", "--out", second})
 	c.must(os.RemoveAll(first))
 	c.command([]string{"salvage", "2", "--out", filepath.Join(t.TempDir(), "third")}, "may NOT be held", first)
@@ -82,9 +83,9 @@ func TestASecondSalvageKnowsWhatWasIssuedAndRevokedInTheFirst(t *testing.T) {
 	c.must(c.Edges[0].Kill())
 	earlier, err := config.LoadCluster(first)
 	c.must(err)
-	revocation := []config.Revocation{{Name: "thief", IssuedBefore: uint64(time.Now().UnixNano())}}
-	c.must(earlier.RecordRevocations(config.RevocationAsked, revocation), earlier.RecordRevocations(config.RevocationApplied, revocation))
-	c.must(earlier.Record([]config.Grant{{Name: "newcomer", Role: pki.RoleGateway, Issued: 1}}))
+	revocation := []registry.Revocation{{Name: "thief", IssuedBefore: uint64(time.Now().UnixNano())}}
+	c.must(registry.Of(earlier).RecordRevocations(registry.RevocationAsked, revocation), registry.Of(earlier).RecordRevocations(registry.RevocationApplied, revocation))
+	c.must(registry.Of(earlier).Record([]registry.Grant{{Name: "newcomer", Role: pki.RoleGateway, Issued: 1}}))
 	c.command([]string{"salvage", "2", "--out", second})
 	c.must(c.Close())
 

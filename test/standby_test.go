@@ -18,6 +18,7 @@ import (
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/ops/standby"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
@@ -281,7 +282,7 @@ func TestNoClusterIsRestoredOrPromotedWithAnAuthorityThatWasReplaced(t *testing.
 		return err
 	})
 
-	west.must(east.Config.CopyTo(filepath.Join(west.Dir, "parent")))
+	west.must(folders.CopyTo(east.Config, filepath.Join(west.Dir, "parent")))
 	west.eventually("the standby is promoted", func() error { _, err := west.tryCommand("promote", "--rehearsal"); return err })
 	if said := west.command(argv("promote --rehearsal")); strings.Contains(said, "at 0001-") {
 		t.Errorf("the promotion does not say what time it has:\n%s", said)

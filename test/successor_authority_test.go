@@ -8,18 +8,18 @@ import (
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/releases"
-	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 )
 
 // The parent's signer may have renewed one and enrolled the other, from a copy of the folder that is lost.
 func TestASuccessorsRetireWaitsForWhatItsParentMayHaveSigned(t *testing.T) {
 	w := startParent(t).workbench()
-	w.must(w.Config.BeginSigned(time.Unix(0, 0)))
+	w.must(registry.Of(w.Config).BeginSigned(time.Unix(0, 0)))
 	w.issueFile("ended", "ended.pem", "--lifetime", "1000h")
-	grant := config.GrantOf(w.credentialIn("ended.pem"))
+	grant := registry.GrantOf(w.credentialIn("ended.pem"))
 	// Its last sighting has ended, so that the test need not wait for that.
-	grant.Seen = &config.Sighting{Renewed: grant.Issued + 1, Expires: time.Now().Add(-time.Minute).Unix()}
-	w.must(w.Config.RecordSightings([]config.Grant{grant}))
+	grant.Seen = &registry.Sighting{Renewed: grant.Issued + 1, Expires: time.Now().Add(-time.Minute).Unix()}
+	w.must(registry.Of(w.Config).RecordSightings([]registry.Grant{grant}))
 	w.run("root factory")
 	w.command(w.enrolArgs("unclaimed", "factory.crt", "--all-topics"))
 	next := w.standby()

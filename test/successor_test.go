@@ -18,6 +18,7 @@ import (
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/local/localtest"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/ops/salvage"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
@@ -130,7 +131,7 @@ func (c *cluster) topicNames() []struct{ Name string } {
 
 func TestAnOperatorCarriesTheStatementToTheParent(t *testing.T) {
 	parent := startParent(t)
-	statement, err := os.ReadFile(parent.standby("--replace-parent").Config.StatementPath())
+	statement, err := os.ReadFile(folders.StatementPath(parent.standby("--replace-parent").Config))
 	parent.must(err, parent.EachReplica(func(r *local.Replica) error {
 		return os.WriteFile(filepath.Join(r.Dir, config.StatementFile), statement, 0o600)
 	}))

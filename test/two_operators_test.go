@@ -9,6 +9,7 @@ import (
 	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
 )
 
 // byAnotherOperator returns the same cluster, for an operator whose copy of the folder is made now and never again.
@@ -22,7 +23,7 @@ func TestOperatorsWithOlderFoldersGoByWhereTheReplicasAreNow(t *testing.T) {
 	day.operator.command(argv("move 1 --host 127.0.0.2"))
 	night.operator.commandFails(argv("move 2 --host 127.0.0.2"), "has replica-1")
 	racing := night.folder() // as if the two commands had run at once
-	night.must(racing.MoveReplica(2, "127.0.0.2", config.DefaultCopyRate, false))
+	night.must(folders.MoveReplica(&racing, 2, "127.0.0.2", config.DefaultCopyRate, false))
 	day.arrive(day.Replicas[1])
 	day.operator.command(argv("status --wait --timeout 50s"))
 

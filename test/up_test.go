@@ -17,6 +17,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/datadir"
+	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -148,7 +149,7 @@ func TestNodesRefuseBadSurroundingsAndHarmNobody(t *testing.T) {
 		c.must(busy.Close())
 	}
 
-	foreign, err := config.Create(t.TempDir(), config.Spec{Replicas: c.Config.Replicas, Edges: c.Config.Edges}, datadir.FormatAll)
+	foreign, err := folders.Create(t.TempDir(), config.Spec{Replicas: c.Config.Replicas, Edges: c.Config.Edges}, datadir.FormatAll)
 	c.must(err)
 	own := c.copyDisk(r)
 	c.must(os.RemoveAll(r.Data), os.Rename(foreign.DataDir(r.Index), r.Data))

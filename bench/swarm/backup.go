@@ -16,6 +16,7 @@ import (
 	"corvale.example/harrowgate/internal/backup"
 	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/folders"
 )
 
 // followWithBackup runs "harrowgate backup --follow" until the load ends, and prints how old the newest time was
@@ -27,7 +28,7 @@ func followWithBackup(ctx context.Context, c *local.Cluster, o *options, began t
 	}
 	cmd := exec.CommandContext(ctx, o.binary, "backup", "--follow", "--dir", c.Dir, "--to", store.String())
 	cmd.Stderr = os.Stderr
-	if err := errors.Join(c.Config.CopyTo(filepath.Join(o.backup, "cluster")), cmd.Start()); err != nil {
+	if err := errors.Join(folders.CopyTo(c.Config, filepath.Join(o.backup, "cluster")), cmd.Start()); err != nil {
 		return err
 	}
 	var lags []time.Duration

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 )
 
 func expectOfflineRefusal(t *testing.T, line, want string) {
@@ -33,7 +34,7 @@ func TestNoDevicesPrefixCoversAnothers(t *testing.T) {
 	expectOfflineRefusal(t, issue+"b --all-topics --follow commands/{name}/ --out b.pem", "covers")
 	cluster, err := config.LoadCluster("grid")
 	if err == nil { // only a running cluster lets such a gateway be issued
-		err = cluster.Record([]config.Grant{{
+		err = registry.Of(cluster).Record([]registry.Grant{{
 			Name: "a/1", Role: "gateway", Follow: []string{"commands/a/1/"}, Issued: uint64(time.Now().UnixNano()), Lifetime: config.Duration{Duration: time.Hour},
 		}})
 	}
@@ -104,8 +105,8 @@ func TestAPrefixThatIsKeptFromARevokedCertificateCoversNobodys(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	revoked := []config.Revocation{{Name: "PS12", IssuedBefore: uint64(time.Now().UnixNano())}}
-	if err := errors.Join(cluster.RecordRevocations(config.RevocationAsked, revoked), cluster.RecordRevocations(config.RevocationApplied, revoked)); err != nil {
+	revoked := []registry.Revocation{{Name: "PS12", IssuedBefore: uint64(time.Now().UnixNano())}}
+	if err := errors.Join(registry.Of(cluster).RecordRevocations(registry.RevocationAsked, revoked), registry.Of(cluster).RecordRevocations(registry.RevocationApplied, revoked)); err != nil {
 		t.Fatal(err)
 	}
 	mustOffline(t, issue+"PS12/1 --topics meters/{name}/ --out narrow.pem")

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
 )
 
 // editedCluster makes a cluster of three replicas and three edges, and edits its file. With released,
@@ -45,7 +46,7 @@ func TestAnEdgeTakenOutByHandKeepsItsName(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if got := strings.Join(c.Members()[4:], " "); got != left+" edge-3" {
+			if got := strings.Join(folders.Members(c)[4:], " "); got != left+" edge-3" {
 				t.Errorf("without edge %d, in a file of 0.4.0: %v, the edges became %s", place, released, got)
 			}
 		}

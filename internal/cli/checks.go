@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/ops/issuing"
 	"corvale.example/harrowgate/internal/ops/rotating"
 )
@@ -23,7 +24,7 @@ func (op *Operator) CheckAuthority(ctx context.Context) error {
 	answered, err := rotating.CheckCurrent(ctx, op.Cluster)
 	op.Contact.Offline = !answered
 	if answered && op.Locked {
-		op.Cluster.MarkStarted()
+		folders.MarkStarted(op.Cluster)
 	}
 	if keyLost, _ := op.cmd.Flags().GetBool(KeyLostFlag); keyLost && errors.Is(err, rotating.ErrOutdated) {
 		return nil

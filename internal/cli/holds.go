@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 
+	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/ops/issuing"
 )
 
@@ -20,6 +21,6 @@ func (op *Operator) abandonedHolds() (abandoned []string) {
 	if len(names) == 0 || op.Locked {
 		return names
 	}
-	op.Cluster.UnlessChanging(func() { abandoned, _ = issuing.UnfinishedHolds(op.Cluster) }) // it may have finished since
+	folders.UnlessChanging(op.Cluster, func() { abandoned, _ = issuing.UnfinishedHolds(op.Cluster) }) // it may have finished since
 	return abandoned
 }

@@ -14,6 +14,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/auditing"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/edges"
+	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/ops/issuing"
 	"corvale.example/harrowgate/internal/ops/revoking"
 )
@@ -80,7 +81,7 @@ func OnFolder(cmd *cobra.Command, run Operation) *cobra.Command {
 			return err
 		}
 		if _, changes := cmd.Annotations[changesFolder]; changes {
-			lock, err := op.Cluster.Lock(cmd.Context(), func() {
+			lock, err := folders.Lock(cmd.Context(), &op.Cluster, func() {
 				fmt.Fprintf(cmd.ErrOrStderr(), "harrowgate: waiting for another command that is changing %s\n", *dir)
 			})
 			if err != nil {

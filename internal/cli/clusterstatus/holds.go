@@ -9,14 +9,14 @@ import (
 
 	"corvale.example/harrowgate/internal/cli"
 	"corvale.example/harrowgate/internal/ops/admin"
-	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 )
 
 // TellFollowers has the cluster hold records for the gateways that this folder has issued with --follow.
 // The cluster does not know of those that version 0.3.0 or older issued while it
 // was out of reach, or that were issued in a history which a restore has lost.
 func TellFollowers(ctx context.Context, op *cli.Operator) error {
-	if found, err := op.Cluster.HasFollowers(); err != nil || !found {
+	if found, err := registry.Of(op.Cluster).HasFollowers(); err != nil || !found {
 		return err
 	}
 	return TellRegister(ctx, op)
@@ -24,7 +24,7 @@ func TellFollowers(ctx context.Context, op *cli.Operator) error {
 
 // TellRegister is TellFollowers even for a register that has no follower.
 func TellRegister(ctx context.Context, op *cli.Operator) error {
-	if op.Cluster.RegisterSize() == 0 {
+	if registry.Of(op.Cluster).RegisterSize() == 0 {
 		if _, err := op.Cluster.Authority(); err != nil { // only a folder that issues can know that it has issued nothing
 			return errRegisterAwaited
 		}
@@ -49,8 +49,8 @@ func checkHolds(op *cli.Operator, s Report) error {
 	if s.mostAdvanced().Register == admin.AwaitedRegister {
 		return errRegisterAwaited
 	}
-	err := op.Cluster.Followers(s.mostAdvanced().Register, func(_ uint64, _ config.RegisterMark, grants []config.Grant) error {
-		if slices.ContainsFunc(grants, func(g config.Grant) bool { return len(g.Follow) > 0 }) {
+	err := registry.Of(op.Cluster).Followers(s.mostAdvanced().Register, func(_ uint64, _ registry.RegisterMark, grants []registry.Grant) error {
+		if slices.ContainsFunc(grants, func(g registry.Grant) bool { return len(g.Follow) > 0 }) {
 			return errUntold
 		}
 		return nil

@@ -10,6 +10,8 @@ import (
 	"corvale.example/harrowgate/internal/cli"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
+	"corvale.example/harrowgate/internal/ops/layout"
 )
 
 // A folder's move or resize is overtaken if another operator's later change has left the replicas elsewhere than it
@@ -68,7 +70,7 @@ func OvertakenResize(op *cli.Operator, group int, o admin.Overview) string {
 	}
 	wanted, now := op.Filed.Lineup(group), op.Cluster.Lineup(group)
 	at := slices.IndexFunc(o.Replicas, func(r admin.Replica) bool { return r.Lineups.From != nil && *r.Lineups.From != wanted.Number })
-	if now.Number <= wanted.Number || at < 0 || config.SameHosts(wanted.Hosts(), now.Hosts()) {
+	if now.Number <= wanted.Number || at < 0 || layout.SameHosts(wanted.Hosts(), now.Hosts()) {
 		return ""
 	}
 	was := "was"
@@ -80,7 +82,7 @@ func OvertakenResize(op *cli.Operator, group int, o admin.Overview) string {
 
 // AcceptOvertaken saves the cluster as it is now, so that waits from this folder succeed again.
 func AcceptOvertaken(op *cli.Operator, now config.Cluster, overtaken string) error {
-	if err := now.SaveGroups(); err != nil {
+	if err := folders.SaveGroups(now); err != nil {
 		return err
 	}
 	return op.Printf(map[string]string{"accepted": overtaken}, "This folder no longer waits for that: %s.", overtaken)

@@ -7,6 +7,7 @@ import (
 	"corvale.example/harrowgate/internal/cli"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/edges"
+	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/ops/rotating"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
@@ -41,7 +42,7 @@ func AnnounceRevokedEdges(ctx context.Context, op *cli.Operator, revocations []a
 	}
 	announce := func() error {
 		if !op.Locked {
-			lock, err := new(known).Lock(ctx, func() {})
+			lock, err := folders.Lock(ctx, new(known), func() {})
 			if err != nil {
 				return err
 			}

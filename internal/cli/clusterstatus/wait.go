@@ -11,6 +11,7 @@ import (
 
 	"corvale.example/harrowgate/internal/cli"
 	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -169,7 +170,7 @@ func nodeNames(op *cli.Operator, given []string) (names []string, err error) {
 			}
 			name = op.Cluster.ReplicaName(place)
 		}
-		if name != exceptDisk && (name == pki.AdminName || !slices.Contains(op.Cluster.Members(), name)) {
+		if name != exceptDisk && (name == pki.AdminName || !slices.Contains(folders.Members(op.Cluster), name)) {
 			return nil, fmt.Errorf("the cluster has no node %q; give one such as %s or edge-0", name, op.Cluster.ReplicaName(2))
 		}
 		names = append(names, name)

@@ -13,6 +13,7 @@ import (
 	"corvale.example/harrowgate/internal/cli"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/ops/rotating"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
@@ -76,7 +77,7 @@ func describeAuthorities(ctx context.Context, cluster config.Cluster, limit uint
 	for _, cert := range authority.Certificates() {
 		state.Authorities = append(state.Authorities, authorityState{pki.PinOf(cert), cert.Subject.String(), cert.Issuer.String(), cert.NotAfter})
 	}
-	doubts, err := rotating.Stragglers(ctx, cluster, func(g config.Grant) {
+	doubts, err := rotating.Stragglers(ctx, cluster, func(g registry.Grant) {
 		if state.InUse++; uint(len(state.Stragglers)) < limit {
 			state.Stragglers = append(state.Stragglers, straggler{g.Name, g.Role, g.End()})
 		}

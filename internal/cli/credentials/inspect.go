@@ -15,7 +15,7 @@ import (
 
 	"corvale.example/harrowgate/internal/cli"
 	"corvale.example/harrowgate/internal/ops/admin"
-	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/ops/revoking"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -97,7 +97,7 @@ Without a quorum, only what no later entry can change is given as an answer.`,
 		if *request > 0 {
 			in.follow(newest, *session, *request)
 		}
-		register, err := op.Cluster.Register(args)
+		register, err := registry.Of(op.Cluster).Register(args)
 		if err != nil {
 			return err
 		}
@@ -159,7 +159,7 @@ func (in *inspection) follow(newest *admin.Credential, session, request uint64) 
 
 // expiryFindings names the latest end among the recorded certificates that have expired and are not revoked.
 // A newer certificate does not clear a name, since its device may still hold the old one.
-func expiryFindings(grants []config.Grant, seen *admin.Credential) []string {
+func expiryFindings(grants []registry.Grant, seen *admin.Credential) []string {
 	var expired []time.Time
 	var valid int
 	for _, g := range grants {

@@ -12,6 +12,7 @@ import (
 	"corvale.example/harrowgate/internal/cli"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/issuing"
+	"corvale.example/harrowgate/internal/ops/registry"
 )
 
 func newListCommand() *cobra.Command {
@@ -29,7 +30,7 @@ which are revoked. A certificate whose revocation is "pending" may still work.`,
 	}
 	var within config.Duration
 	cmd.Flags().Var(&within, "expiring", "only certificates that are not revoked, and end within this time or have ended")
-	var page config.Page
+	var page registry.Page
 	cmd.Flags().IntVar(&page.Limit, "limit", 0, "look at only this `many` names (default: all)")
 	cmd.Flags().StringVar(&page.After, "after", "", "begin after this `name`")
 	return cli.OnFolder(cmd, func(ctx context.Context, op *cli.Operator, args []string) error {

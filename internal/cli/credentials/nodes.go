@@ -12,6 +12,7 @@ import (
 
 	"corvale.example/harrowgate/internal/cli"
 	"corvale.example/harrowgate/internal/cli/clusterstatus"
+	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -28,7 +29,7 @@ certificates work until they expire, so there is no hurry between the steps.`,
 	var edgeNames []string
 	cli.AddEdgeNameFlag(cmd, &edgeNames)
 	return cli.OnAuthority(cmd, func(ctx context.Context, op *cli.Operator, names []string) error {
-		members := op.Cluster.Members()
+		members := folders.Members(op.Cluster)
 		for _, name := range names {
 			if !slices.Contains(members, name) {
 				return fmt.Errorf("the cluster has no node %q; it has %v", name, members)
@@ -56,7 +57,7 @@ certificates work until they expire, so there is no hurry between the steps.`,
 		}
 		var renewed []issuedCredential
 		for _, name := range names {
-			credential, err := op.Cluster.Renew(authority, name)
+			credential, err := folders.Renew(op.Cluster, authority, name)
 			if err != nil {
 				return err
 			}

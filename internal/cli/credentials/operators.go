@@ -9,8 +9,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"corvale.example/harrowgate/internal/cli"
-	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/ops/issuing"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -34,19 +35,19 @@ To renew the credential, run this again. To end it, run "credential revoke NAME"
 		if *out == "" {
 			return errors.New("say where to write with --out")
 		}
-		register, err := op.Cluster.Register(args)
+		register, err := registry.Of(op.Cluster).Register(args)
 		if err != nil {
 			return err
 		}
-		otherRole := func(g config.Grant) bool { return g.Role != pki.RoleAdmin }
-		if slices.ContainsFunc(register.Grants[name], otherRole) || slices.Contains(op.Cluster.Members(), name) {
+		otherRole := func(g registry.Grant) bool { return g.Role != pki.RoleAdmin }
+		if slices.ContainsFunc(register.Grants[name], otherRole) || slices.Contains(folders.Members(op.Cluster), name) {
 			return fmt.Errorf("%s is in use, and a revocation goes by name; choose another", cli.Quote(name))
 		}
 		dates, err := issuing.NewDates(ctx, op.Cluster, args, op.Contact, op.Warn)
 		if err != nil {
 			return err
 		}
-		credential, err := op.Cluster.AddOperator(name, *out, dates.Now(name), dates.Precedents(name))
+		credential, err := folders.AddOperator(op.Cluster, name, *out, dates.Now(name), dates.Precedents(name))
 		if err != nil {
 			return err
 		}

@@ -17,6 +17,7 @@ import (
 	"corvale.example/harrowgate/internal/cli"
 	"corvale.example/harrowgate/internal/edge/refusals"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/question"
 )
 
@@ -78,7 +79,7 @@ refusals, or by their connections that have ended, in this hour and the last.`,
 // eachName visits the names in a file or, without one, the register's gateways.
 func eachName(op *cli.Operator, source *cli.NameSource, visit func(string) error) error {
 	if source.File == "" {
-		complete, err := op.Cluster.EachGateway(visit)
+		complete, err := registry.Of(op.Cluster).EachGateway(visit)
 		if err == nil && !complete {
 			err = errors.New("this folder has no record of some credentials, as if its authority is elsewhere; give the gateways' names with --list")
 		}

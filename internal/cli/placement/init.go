@@ -12,6 +12,8 @@ import (
 	"corvale.example/harrowgate/internal/cli"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/datadir"
+	"corvale.example/harrowgate/internal/ops/folders"
+	"corvale.example/harrowgate/internal/ops/layout"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/capacity"
 )
@@ -90,7 +92,7 @@ and "harrowgate spread" moves them to more. "harrowgate split" adds groups later
 		if err := spec.Place(replicaHosts, edgeHosts, edgesPerHost, basePort); err != nil {
 			return err
 		}
-		cluster, err := config.Create(dir, spec, datadir.FormatAll)
+		cluster, err := folders.Create(dir, spec, datadir.FormatAll)
 		if err != nil {
 			return err
 		}
@@ -148,7 +150,7 @@ func Deal(spec config.Spec, hosts []string, size int) ([]string, error) {
 	if err := CheckGroupCount(spec.Groups); err != nil {
 		return nil, err
 	}
-	return config.Deal(hosts, spec.Sites, spec.Groups, size)
+	return layout.Deal(hosts, spec.Sites, spec.Groups, size)
 }
 
 // AddLimitFlags adds a flag for each of the cluster's limits.

@@ -15,6 +15,7 @@ import (
 	"corvale.example/harrowgate/internal/cli"
 	"corvale.example/harrowgate/internal/cli/clusterstatus"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/layout"
 )
 
 const howAMoveGoes = `Copy each new folder to its host and start it there, while the old machine still
@@ -73,7 +74,7 @@ func newMoveCommand() *cobra.Command {
 			return fmt.Errorf("it is too late to call off the move of %s to %s, which has taken over: leave it running there. "+
 				"To move it back, give its old host with --host, and add --back", name, at)
 		default:
-			if err := cmp.Or(op.Cluster.CheckMachine(place, *host, pending...), op.Cluster.CheckSite(place, *host, pending...)); err != nil {
+			if err := cmp.Or(layout.CheckMachine(op.Cluster, place, *host, pending...), layout.CheckSite(op.Cluster, place, *host, pending...)); err != nil {
 				return err
 			}
 		}
@@ -113,7 +114,7 @@ is left out is emptied. Few replicas move, and those of a group take over one at
 		}
 		statuses := clusterstatus.SurveyGroups(ctx, op)
 		pending := pendingMoves(op, statuses)
-		spread, err := op.Cluster.Spread(hosts, sites, pending...)
+		spread, err := layout.Spread(op.Cluster, hosts, sites, pending...)
 		if err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 	"corvale.example/harrowgate/internal/cli"
 	"corvale.example/harrowgate/internal/cli/clusterstatus"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
 )
 
 // forgetCalledOffMove puts a replica of the operator's group back where it is, if its move was called off.
@@ -58,7 +59,7 @@ func remakeFolders(ctx context.Context, op *cli.Operator, statuses []clusterstat
 		if status := statuses[group.Index]; status.Primary == nil {
 			return fmt.Errorf("the move of %s needs a primary (%s); for a replica that is dead, see \"harrowgate replace\"", m.Name, status.Problem)
 		}
-		if m.begun && !op.Cluster.HasMovedFolder(m.place) {
+		if m.begun && !folders.HasMovedFolder(op.Cluster, m.place) {
 			return fmt.Errorf("nothing was changed, since %s has yet to move to %s, and its new folder is not here; let that move finish, or call it off", m.Name, m.Host)
 		}
 		leaving[m.From]++
@@ -84,16 +85,16 @@ func remakeFolder(ctx context.Context, op *cli.Operator, status clusterstatus.Re
 	}
 	running, _ := RunningSettings(op.In(client), status, index)
 	// Only the edges' settings: a replica that has yet to move reports those of its old machine.
-	err := op.Cluster.Adopt(config.Running{Edges: running.Edges})
+	err := folders.Adopt(&op.Cluster, folders.Running{Edges: running.Edges})
 	switch {
 	case err != nil, m.begun:
 	case m.CalledOff:
-		err = op.Cluster.CallOffMove(m.place, status.Arrived(index))
+		err = folders.CallOffMove(&op.Cluster, m.place, status.Arrived(index))
 	default:
-		err = op.Cluster.MoveReplica(m.place, m.Host, rate, pending)
+		err = folders.MoveReplica(&op.Cluster, m.place, m.Host, rate, pending)
 	}
 	if err == nil {
-		_, err = op.Cluster.FitReplacement(m.place, running.Budget(), running)
+		_, err = folders.FitReplacement(op.Cluster, m.place, running.Budget(), running)
 	}
 	if err != nil || m.CalledOff {
 		return err

@@ -15,6 +15,8 @@ import (
 	"corvale.example/harrowgate/internal/cli/clusterstatus"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
+	"corvale.example/harrowgate/internal/ops/layout"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -72,25 +74,25 @@ it votes or answers.`,
 		forgetCalledOffMove(op, index, status)
 		recorded := op.Groups.PeekDirectory(ctx).Sites()
 		delete(recorded, strings.ToLower(*host)) // an operator who has lost a site may have taken it out of [sites]
-		sited, err := op.Cluster.WithRecordedSites(recorded)
+		sited, err := layout.WithRecordedSites(op.Cluster, recorded)
 		if err != nil && *host != "" {
 			return err
 		}
-		if err := sited.CheckReplacement(op.Place(index), *host, clusterstatus.UnconfirmedIn(op, op.Client.Group.Index, status)...); err != nil {
-			if !clusterstatus.KnowsOfMoves(status) && sited.CheckReplacement(op.Place(index), *host) == nil {
+		if err := layout.CheckReplacement(sited, op.Place(index), *host, clusterstatus.UnconfirmedIn(op, op.Client.Group.Index, status)...); err != nil {
+			if !clusterstatus.KnowsOfMoves(status) && layout.CheckReplacement(sited, op.Place(index), *host) == nil {
 				return fmt.Errorf("no replica answers, so it is not known whether an earlier move has happened. If not, %w. Start a replica first, or give another host", err)
 			}
 			return err
 		}
 		running, unasked := RunningSettings(op, status, index)
-		if err := op.Cluster.Adopt(running); err != nil {
+		if err := folders.Adopt(&op.Cluster, running); err != nil {
 			return err
 		}
-		credential, err := op.Cluster.ReplaceReplica(op.Place(index), *host)
+		credential, err := folders.ReplaceReplica(&op.Cluster, op.Place(index), *host)
 		if err != nil {
 			return err
 		}
-		folder, err := op.Cluster.FitReplacement(op.Place(index), cmp.Or(*budget, running.Budget()), running)
+		folder, err := folders.FitReplacement(op.Cluster, op.Place(index), cmp.Or(*budget, running.Budget()), running)
 		if err != nil {
 			return err
 		}
@@ -118,8 +120,8 @@ func AddBudgetFlag(cmd *cobra.Command, usage string) *config.Size {
 
 // RunningSettings collects the nodes' settings, and names those that did not
 // report them all, but for one replica.
-func RunningSettings(op *cli.Operator, s clusterstatus.Report, but int) (running config.Running, unasked []string) {
-	running = config.Running{Budgets: map[int]config.Size{}, Replicas: map[int]config.ReplicaAddresses{}, Edges: map[int]config.EdgeAddresses{}}
+func RunningSettings(op *cli.Operator, s clusterstatus.Report, but int) (running folders.Running, unasked []string) {
+	running = folders.Running{Budgets: map[int]config.Size{}, Replicas: map[int]config.ReplicaAddresses{}, Edges: map[int]config.EdgeAddresses{}}
 	for _, r := range s.Replicas {
 		if r.Status.Status != admin.Unreachable {
 			running.Budgets[op.Place(r.Index)] = config.Size(r.Log.Budget)

@@ -6,19 +6,20 @@ import (
 
 	"corvale.example/harrowgate/internal/cli"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/layout"
 )
 
 // withSites wraps a command that places replicas, so that it keeps to the sites that any operator has given their hosts.
 func withSites(run cli.Operation) cli.Operation {
 	return func(ctx context.Context, op *cli.Operator, args []string) (err error) {
 		before, _ := config.LoadCluster(op.Cluster.Dir) // the command has just read it
-		if op.Cluster, err = op.Cluster.WithRecordedSites(op.Groups.PeekDirectory(ctx).Sites()); err != nil {
+		if op.Cluster, err = layout.WithRecordedSites(op.Cluster, op.Groups.PeekDirectory(ctx).Sites()); err != nil {
 			return err
 		}
 		if err := run(ctx, op, args); err != nil {
 			return err
 		}
-		if saved, err := config.LoadCluster(op.Cluster.Dir); err == nil && !maps.Equal(before.SitesInUse(), saved.SitesInUse()) {
+		if saved, err := config.LoadCluster(op.Cluster.Dir); err == nil && !maps.Equal(layout.SitesInUse(before), layout.SitesInUse(saved)) {
 			recordSites(ctx, op, saved)
 		}
 		return nil
@@ -30,7 +31,7 @@ func recordSites(ctx context.Context, op *cli.Operator, c config.Cluster) {
 	if len(c.Sites) > 0 {
 		ctx, cancel := context.WithTimeout(ctx, op.Timeout)
 		defer cancel()
-		_ = op.Groups[0].RecordSites(ctx, c.SitesInUse())
+		_ = op.Groups[0].RecordSites(ctx, layout.SitesInUse(c))
 	}
 }
 

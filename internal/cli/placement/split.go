@@ -18,6 +18,8 @@ import (
 	"corvale.example/harrowgate/internal/edge/edgeserver"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/ops/resizing"
 	"corvale.example/harrowgate/internal/ops/splitting"
 )
@@ -113,13 +115,13 @@ func split(ctx context.Context, op *cli.Operator, f splitFlags) error {
 	switch {
 	case f.callOff:
 		if op.Filed.Splitting != nil && op.Cluster.Splitting == nil { // a split has happened since, which ended the folder's plan
-			if err := op.Cluster.SaveGroups(); err != nil {
+			if err := folders.SaveGroups(op.Cluster); err != nil {
 				return err
 			}
 		}
 		calledOff, err = parent.CallOff(ctx)
 	case made != 0:
-		r.Child, r.all, err = made, op.Cluster.Map().SplitOf(made).All, op.Cluster.SaveGroups()
+		r.Child, r.all, err = made, op.Cluster.Map().SplitOf(made).All, folders.SaveGroups(op.Cluster)
 	default:
 		if stopped := unsplittable(ctx, op); len(stopped) > 0 && !f.Force {
 			return fmt.Errorf("nothing was changed, since these readers could not go on after a split: %s. They would stop with an error, and miss nothing. Change them, or add --force",
@@ -147,7 +149,7 @@ func checkRegister(g resizing.Group) error {
 	if g.Client.Group.Index != 0 {
 		return nil
 	}
-	current, err := g.Cluster.RegisterBeginsWith(g.Overview.Replicas[*g.Overview.Primary].Register)
+	current, err := registry.Of(g.Cluster).RegisterBeginsWith(g.Overview.Replicas[*g.Overview.Primary].Register)
 	if err == nil && !current {
 		err = errors.New("another copy of this folder has issued gateways, so this one cannot tell which write commands or follow other prefixes; " +
 			"split from that copy, or name the writers with --keep and add --force")

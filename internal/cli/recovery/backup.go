@@ -17,6 +17,7 @@ import (
 	"corvale.example/harrowgate/internal/cli"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 )
 
 func newBackupCommand() *cobra.Command {
@@ -63,7 +64,7 @@ none of the cluster's keys, so keep a copy of cluster.toml and authority/ elsewh
 		}
 		job.Cluster, job.Keep, job.Timeout = op.Cluster, keep.Duration, op.Timeout
 		job.Tell = func(notice string) { op.Warn(errors.New(notice)) }
-		job.Opened = func() { _ = op.Cluster.NoteBackup(job.Store.String()) } // the folder may be read-only
+		job.Opened = func() { _ = registry.Of(op.Cluster).NoteBackup(job.Store.String()) } // the folder may be read-only
 		var writer *backup.Writer
 		if *standsBy {
 			err = job.StandBy(ctx, backup.TakeOverAfter)

@@ -15,6 +15,7 @@ import (
 	"corvale.example/harrowgate/internal/cli/clusterstatus"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/directory"
@@ -114,7 +115,7 @@ that was upgraded from 0.3.0 or earlier waits for before it deletes read records
 			}
 			given.files = append(given.files, names.Lists()...)
 		}
-		earlier, err := op.Cluster.EarlierSuccessors(0)
+		earlier, err := folders.EarlierSuccessors(op.Cluster, 0)
 		if err != nil {
 			return err
 		}
@@ -208,11 +209,11 @@ func reviewRestores(ctx context.Context, op *cli.Operator, given givenNames, kin
 type givenNames struct {
 	files   []past.Names
 	waived  bool
-	earlier []config.EarlierSuccessor
+	earlier []folders.EarlierSuccessor
 }
 
-func isOf(file past.Names, clusters ...config.EarlierSuccessor) bool {
-	return slices.ContainsFunc(clusters, func(c config.EarlierSuccessor) bool { return slices.Contains(c.Histories, config.ID(file.History)) })
+func isOf(file past.Names, clusters ...folders.EarlierSuccessor) bool {
+	return slices.ContainsFunc(clusters, func(c folders.EarlierSuccessor) bool { return slices.Contains(c.Histories, config.ID(file.History)) })
 }
 
 // checkEarlier fails if the names of an earlier successor are still unknown. A file of 0.5.0 does not say whose it is.

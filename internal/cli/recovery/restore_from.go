@@ -19,6 +19,7 @@ import (
 	"corvale.example/harrowgate/internal/cli/clusterstatus"
 	"corvale.example/harrowgate/internal/cli/placement"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/ops/salvage"
 	"corvale.example/harrowgate/internal/proto/recordline"
 )
@@ -121,7 +122,7 @@ func writeRestored(w io.Writer, successor config.Cluster, groups []salvage.Resto
 	}
 	fmt.Fprintln(w, "A consumer that keeps its own position is stopped, with an error that gives the cursor to go on from.")
 	if replaces {
-		fmt.Fprintf(w, "It replaces the old cluster. An old replica stops for good once a client or its backup shows it that, or you copy %s into its folder.\n", successor.StatementPath())
+		fmt.Fprintf(w, "It replaces the old cluster. An old replica stops for good once a client or its backup shows it that, or you copy %s into its folder.\n", folders.StatementPath(successor))
 	} else {
 		fmt.Fprintln(w, "Without --replace-parent this is a rehearsal: the old cluster goes on, and a client that lists the edges of both writes to either.")
 	}

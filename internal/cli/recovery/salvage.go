@@ -15,6 +15,7 @@ import (
 	"corvale.example/harrowgate/internal/cli/clusterstatus"
 	"corvale.example/harrowgate/internal/cli/placement"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/ops/salvage"
 	"corvale.example/harrowgate/internal/replica/blocklist"
 )
@@ -71,7 +72,7 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 		if primary := status.Primary; primary != nil {
 			return fmt.Errorf("the cluster is running, with replica %d as its primary; to mend a replica use \"harrowgate replace\"", *primary)
 		}
-		if original := op.Cluster.Unfinished(op.Place(index)); original != "" && *data == "" {
+		if original := folders.Unfinished(op.Cluster, op.Place(index)); original != "" && *data == "" {
 			return fmt.Errorf("an earlier salvage was interrupted after it had set this replica's data aside; to do it again give --data %s, or if the group has run since, --data %s",
 				cli.ShellWords(original), cli.ShellWords(op.Cluster.DataDir(op.Place(index))))
 		}
@@ -81,8 +82,8 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 		}
 		running, _ := placement.RunningSettings(op, status, index)
 		op.Cluster.DiskBudget = cmp.Or(*budget, max(running.Budget(), config.BudgetBeside(survivor.Data)), op.Cluster.DiskBudget)
-		if !op.Cluster.Readdressed() {
-			survivor.Listeners = op.Cluster.Listeners(running)
+		if !folders.Readdressed(op.Cluster) {
+			survivor.Listeners = folders.Listeners(op.Cluster, running)
 		}
 		witnesses := witnessesOf(op, op.Cluster, survivor) // they have time limits of their own, and a salvage often outlasts --timeout
 		survivor.Seen, survivor.Leave = max(survivor.Seen, witnesses.read(cmd.Context())[op.Client.Group.Index]), witnesses.leaver(cmd.Context())
@@ -121,7 +122,7 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 			}
 			fmt.Fprintf(w, "The disk budget is %v.\n", successor.DiskBudget)
 			if *replace {
-				fmt.Fprintf(w, "It replaces cluster %v. An old replica stops for good once a client shows it that, or you copy %s into its folder.\n", op.Cluster.ID, successor.StatementPath())
+				fmt.Fprintf(w, "It replaces cluster %v. An old replica stops for good once a client shows it that, or you copy %s into its folder.\n", op.Cluster.ID, folders.StatementPath(successor))
 			} else {
 				fmt.Fprintln(w, "Without --replace-parent this is a rehearsal: if the old cluster runs again, both take writes. If it is not, salvage again with that flag before you start it: that takes nothing from this one.")
 			}
@@ -168,7 +169,7 @@ func salvageGroup(ctx context.Context, op *cli.Operator, survivor salvage.Surviv
 	if err != nil {
 		return err
 	}
-	return op.Cluster.FinishRemake(group)
+	return folders.FinishRemake(op.Cluster, group)
 }
 
 // noteSplits explains why a salvage failed. If only the survivor knew of a split, it writes that into cluster.toml.
@@ -179,7 +180,7 @@ func noteSplits(op *cli.Operator, failure error) error {
 	}
 	g, err := config.GroupMapOf(later.Map)
 	if err == nil {
-		err = op.Cluster.WithSplits(g).SaveGroups()
+		err = folders.SaveGroups(op.Cluster.WithSplits(g))
 	}
 	if err != nil {
 		return errors.Join(failure, err)

@@ -18,6 +18,7 @@ import (
 	"corvale.example/harrowgate/internal/cli/placement"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/ops/salvage"
 	"corvale.example/harrowgate/internal/ops/standby"
 )
@@ -49,7 +50,7 @@ The new folder has a copy of the authority's key, and each replica's has that of
 			return err
 		}
 		given := cmd.Flags().Changed
-		if elsewhere := given("edges") && (given("replicas") || given("site")) || given("base-port") || op.Cluster.Readdressed(); !elsewhere {
+		if elsewhere := given("edges") && (given("replicas") || given("site")) || given("base-port") || folders.Readdressed(op.Cluster); !elsewhere {
 			return errors.New("a standby runs beside its cluster, so give it --replicas and --edges, or another --base-port")
 		}
 		c, err := standby.Make(ctx, restore, key)

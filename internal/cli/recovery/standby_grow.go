@@ -14,6 +14,7 @@ import (
 	"corvale.example/harrowgate/internal/cli/placement"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/layout"
 	"corvale.example/harrowgate/internal/ops/standby"
 )
 
@@ -64,7 +65,7 @@ Under "harrowgate up" it needs no hosts, and up starts the new replicas.`,
 func placeStandbyGroup(c config.Cluster, hosts []string) ([]config.ReplicaAddresses, error) {
 	switch len(hosts) {
 	case 3, 5:
-		return c.FreeAddresses(hosts), c.CheckHosts(hosts)
+		return c.FreeAddresses(hosts), layout.CheckHosts(c, hosts)
 	case 0:
 		if !slices.ContainsFunc(c.Lineup(0).Hosts(), func(host string) bool { return !config.IsLoopback(host) }) {
 			return local.FreeAddresses(c.SizeOf(0))

@@ -15,6 +15,7 @@ import (
 	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/cli"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
 )
 
 var errSilentStore = errors.New("the store does not answer")
@@ -23,8 +24,8 @@ var errSilentStore = errors.New("the store does not answer")
 func postStatement(ctx context.Context, out *cli.Output, url string, successor config.Cluster, put func(ctx context.Context, url, file string) error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, 10*time.Second, errSilentStore)
 	defer cancel()
-	if err := put(ctx, url, successor.StatementPath()); err != nil {
-		out.Warn(fmt.Errorf("the old cluster's backup will not stop it until you copy %s into %s: %w", successor.StatementPath(), url, err))
+	if err := put(ctx, url, folders.StatementPath(successor)); err != nil {
+		out.Warn(fmt.Errorf("the old cluster's backup will not stop it until you copy %s into %s: %w", folders.StatementPath(successor), url, err))
 	}
 }
 

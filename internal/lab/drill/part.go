@@ -24,6 +24,7 @@ import (
 	"corvale.example/harrowgate/internal/lab/drill/record"
 	"corvale.example/harrowgate/internal/lab/scenario"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/scenarios"
@@ -163,7 +164,7 @@ func Shard(ctx context.Context, p *Plan, cluster config.Cluster, index, of int, 
 		for _, replica := range cluster.Replicas[:cluster.GroupSize()] {
 			links = append(links, replica.Link)
 		}
-		secret, err := cluster.TicketKey()
+		secret, err := folders.TicketKey(cluster)
 		if err != nil {
 			return nil, err
 		}

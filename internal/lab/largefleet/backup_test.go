@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/lab/local/localtest"
+	"corvale.example/harrowgate/internal/ops/folders"
 )
 
 var backupDir = flag.String("backup", "", "the new `folder` in which BenchmarkBackup leaves its backup for bench/outlive")
@@ -23,7 +24,7 @@ func BenchmarkBackup(b *testing.B) {
 	g.install()
 	g.run(stage{name: "usual", share: 0.4, do: usualTraffic, done: new(atomic.Bool)})
 	g.report(float64(g.primary().Log.Bytes>>20), "disk-MiB")
-	must(0, g.Config.CopyTo(filepath.Join(dir, "cluster")))
+	must(0, folders.CopyTo(g.Config, filepath.Join(dir, "cluster")))
 	start := time.Now()
 	if said, err := exec.CommandContext(b.Context(), localtest.Binary(b), "backup", "--dir", g.Dir, "--to", filepath.Join(dir, "store")).CombinedOutput(); err != nil {
 		b.Fatalf("%v: %s", err, said)

@@ -18,6 +18,7 @@ import (
 	"corvale.example/harrowgate/internal/lab/local/localtest"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/question"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -68,14 +69,14 @@ func (s *sharedState) serve(b *testing.B) (dir, list string) {
 			_ = admin.Serve(b.Context(), l, own, answerer{index: i, state: s}, slog.New(slog.DiscardHandler))
 		}()
 	}
-	var grants []config.Grant
+	var grants []registry.Grant
 	var names []byte
 	for i := range *gateways {
 		name := s.meters.name(i)
 		names = append(append(names, name...), '\n')
-		grants = append(grants, config.Grant{Name: name, Role: pki.RoleGateway, Topics: []string{"meters/" + name + "/"}, Issued: 1.8e18, Lifetime: config.Duration{Duration: 43800 * time.Hour}})
+		grants = append(grants, registry.Grant{Name: name, Role: pki.RoleGateway, Topics: []string{"meters/" + name + "/"}, Issued: 1.8e18, Lifetime: config.Duration{Duration: 43800 * time.Hour}})
 		if len(grants) == 1<<16 || i == *gateways-1 {
-			must(0, c.Config.Record(grants))
+			must(0, registry.Of(c.Config).Record(grants))
 			grants = grants[:0]
 		}
 	}

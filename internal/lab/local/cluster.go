@@ -21,6 +21,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/datadir"
+	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -199,7 +200,7 @@ func (c *Cluster) create() (config.Cluster, error) {
 			return config.Cluster{}, err
 		}
 	}
-	made, err := config.Create(c.Dir, spec, datadir.FormatAll)
+	made, err := folders.Create(c.Dir, spec, datadir.FormatAll)
 	if err != nil || o.FailureTimeout == 0 {
 		return made, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 
+	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -24,7 +25,7 @@ func (r *Replica) StartSuccessor() (successor *pki.Credential, err error) {
 		if err := os.RemoveAll(r.Data); err != nil {
 			return err
 		}
-		successor, err = r.cluster.Config.ReplaceReplica(r.Index, "")
+		successor, err = folders.ReplaceReplica(&r.cluster.Config, r.Index, "")
 		return err
 	})
 	if err != nil {

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/replica/directory"
 )
@@ -58,7 +58,7 @@ type RegisterEnd struct {
 }
 
 // Is reports whether g is that grant.
-func (e RegisterEnd) Is(g config.Grant) bool { return g.Name == e.Name && g.Issued == e.Issued }
+func (e RegisterEnd) Is(g registry.Grant) bool { return g.Name == e.Name && g.Issued == e.Issued }
 
 // RegisterEnds returns those that the directory has.
 func (d Directory) RegisterEnds() (ends []RegisterEnd) {

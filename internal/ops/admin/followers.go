@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
@@ -15,9 +16,9 @@ import (
 // Followers tells the cluster what the gateways in a piece of the authority's register
 // were issued to follow, so that it holds those records for them.
 type Followers struct {
-	From     uint64              `json:"from"` // the size of the register before the piece
-	To       config.RegisterMark `json:"to"`
-	Gateways []Follower          `json:"gateways"`
+	From     uint64                `json:"from"` // the size of the register before the piece
+	To       registry.RegisterMark `json:"to"`
+	Gateways []Follower            `json:"gateways"`
 }
 
 // A Follower is one certificate of a gateway.
@@ -46,16 +47,16 @@ var ErrNoPrimary = errors.New("it has no primary that answers")
 
 // UnsureRegister says that a group's list of gateways may be incomplete, because
 // version 0.4.0 found the group to be restored. It stays until format 5.
-var UnsureRegister = config.RegisterMark(broker.Unsure)
+var UnsureRegister = registry.RegisterMark(broker.Unsure)
 
 // AwaitedRegister says that a group has been upgraded from version 0.2.0 or 0.3.0, and
 // releases no read record until it has been told of a whole register.
-var AwaitedRegister = config.RegisterMark(broker.Awaited)
+var AwaitedRegister = registry.RegisterMark(broker.Awaited)
 
 // TellFollowers commits what a primary with this status lacks of a folder's register.
 func TellFollowers(cluster config.Cluster, primary *Status, commit func(Change) error) error {
-	var end config.RegisterMark
-	err := cluster.Followers(primary.Register, func(from uint64, to config.RegisterMark, grants []config.Grant) error {
+	var end registry.RegisterMark
+	err := registry.Of(cluster).Followers(primary.Register, func(from uint64, to registry.RegisterMark, grants []registry.Grant) error {
 		piece := &Followers{From: from, To: to}
 		if primary.Register == UnsureRegister || primary.Register == AwaitedRegister {
 			piece.From = noRegister

@@ -8,6 +8,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/dial"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -16,12 +17,12 @@ import (
 // The gateway's credential is made for the visit, and its key is never stored. The folder's visitors reach those that know only a retired authority.
 // It drops every error, since most clusters replace none, and an old edge is usually gone.
 func VisitParent(ctx context.Context, c config.Cluster) {
-	statement, err := os.ReadFile(c.StatementPath())
-	addresses, _ := c.ParentEdges()
+	statement, err := os.ReadFile(folders.StatementPath(c))
+	addresses, _ := folders.ParentEdges(c)
 	if err != nil || len(addresses) == 0 {
 		return
 	}
-	visitors, _ := c.Visitors()
+	visitors, _ := folders.Visitors(c)
 	if authority, err := c.Authority(); err == nil {
 		if gateway, err := authority.Issue(pki.Identity{Name: "harrowgate-successor", Role: pki.RoleGateway}); err == nil {
 			visitors = append(visitors, gateway)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 )
 
 // The values of [Status.Status].
@@ -97,7 +98,7 @@ type Status struct {
 	Archive       *Archive       `json:"archive,omitempty"`
 
 	// Register is how much of the authority's register the cluster has been told of. See [Followers].
-	Register config.RegisterMark `json:"register,omitzero"`
+	Register registry.RegisterMark `json:"register,omitzero"`
 
 	// OnCopy says that its data folder is a copy, which a cold start counts as damaged until an operator confirms it.
 	OnCopy bool `json:"on_copy,omitempty"`

@@ -10,6 +10,7 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 )
 
 // A register only grows, so a copy that has another's last grant has all of that one's grants. The cluster's directory keeps
@@ -20,7 +21,7 @@ const maxEnds = 64
 
 // newEnd returns what the directory has yet to learn of a folder's register, or nil.
 func newEnd(cluster config.Cluster, known []admin.RegisterEnd) (*admin.RegisterEnd, error) {
-	last, err := cluster.LastGrant()
+	last, err := registry.Of(cluster).LastGrant()
 	if err != nil || last.Name == "" || slices.ContainsFunc(known, func(e admin.RegisterEnd) bool { return e.Is(last) }) {
 		return nil, err
 	}
@@ -51,7 +52,7 @@ func LackingEnds(cluster config.Cluster, known []admin.RegisterEnd) ([]admin.Reg
 	for _, e := range known {
 		names = append(names, e.Name)
 	}
-	register, err := cluster.Register(names)
+	register, err := registry.Of(cluster).Register(names)
 	return slices.DeleteFunc(slices.Clone(known), func(e admin.RegisterEnd) bool {
 		return !authority.Has(e.Authority) || slices.ContainsFunc(register.Grants[e.Name], e.Is)
 	}), err

@@ -228,9 +228,9 @@ func (c Cluster) BasePort() int {
 	}))
 }
 
-// addressesOn returns the addresses that the replica at a place would have on host: its
+// AddressesOn returns the addresses that the replica at a place would have on host: its
 // present ports unless another group has them there, and otherwise the first that are free.
-func (c Cluster) addressesOn(host string, place int) ReplicaAddresses {
+func (c Cluster) AddressesOn(host string, place int) ReplicaAddresses {
 	next := c.Replicas[place]
 	for _, address := range []*string{&next.Peer, &next.Link, &next.Admin} {
 		*address = net.JoinHostPort(host, portOf(*address))
@@ -242,7 +242,7 @@ func (c Cluster) addressesOn(host string, place int) ReplicaAddresses {
 		return strings.EqualFold(Host(r.Peer), host) && portOf(r.Peer) == portOf(next.Peer)
 	}
 	group, _ := c.Seat(place)
-	others := slices.Concat(c.Replicas[:c.Place(group.Index, 0)], c.Replicas[c.Place(group.Index+1, 0):], c.otherReplicas())
+	others := slices.Concat(c.Replicas[:c.Place(group.Index, 0)], c.Replicas[c.Place(group.Index+1, 0):], c.OtherReplicas())
 	for other := range c.Replicas {
 		// One that is leaving that host may still run there.
 		if former, moved := c.Former[c.ReplicaName(other)]; moved && other != place {
@@ -270,4 +270,10 @@ func (c Cluster) NextEdge(host string, basePort int) EdgeAddresses {
 			return next
 		}
 	}
+}
+
+// SameMachine reports whether two replicas of a group must not be on these hosts. A
+// cluster on 127.0.0.1 is meant to share its machine.
+func SameMachine(a, b string) bool {
+	return strings.EqualFold(a, b) && a != loopback && a != "localhost"
 }

@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/pelletier/go-toml/v2"
+
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -48,19 +50,31 @@ var ErrNoCluster = errors.New("no cluster")
 
 // LoadCluster reads and checks the cluster.toml in dir.
 func LoadCluster(dir string) (Cluster, error) {
-	c := Cluster{Dir: dir}
-	err := load(filepath.Join(dir, ClusterFile), &c)
+	c, err := ReadCluster(filepath.Join(dir, ClusterFile))
+	c.Dir = dir // as it was given
 	if errors.Is(err, os.ErrNotExist) {
 		err = fmt.Errorf("%w in %s: it has no %s; give the folder that \"harrowgate init\" or \"harrowgate up\" made", ErrNoCluster, dir, ClusterFile)
 	}
 	if err != nil {
 		return c, err
 	}
-	if err := c.nameEdges(); err != nil {
-		return c, fmt.Errorf("%s: %w", filepath.Join(dir, ClusterFile), err)
-	}
 	return c, c.checkReplicasAsMade()
 }
+
+// ReadCluster reads a cluster's file of any name, and does not compare it with the replicas' folders.
+func ReadCluster(file string) (Cluster, error) {
+	c := Cluster{Dir: filepath.Dir(file)}
+	if err := load(file, &c); err != nil {
+		return c, err
+	}
+	if err := c.nameEdges(); err != nil {
+		return c, fmt.Errorf("%s: %w", file, err)
+	}
+	return c, nil
+}
+
+// Text returns what Save writes.
+func (c Cluster) Text() ([]byte, error) { return toml.Marshal(c.saved()) }
 
 // Save rewrites cluster.toml, and no node's folder.
 func (c Cluster) Save() error { return save(filepath.Join(c.Dir, ClusterFile), c.saved()) }
@@ -93,7 +107,7 @@ func (c Cluster) Validate() error {
 func (c Cluster) ReplicaDir(index int) string { return filepath.Join(c.Dir, c.FolderName(index)) }
 
 // DataDir is the data folder of replica index.
-func (c Cluster) DataDir(index int) string { return filepath.Join(c.ReplicaDir(index), dataFolder) }
+func (c Cluster) DataDir(index int) string { return filepath.Join(c.ReplicaDir(index), DataFolder) }
 
 // BinaryAddresses lists where gateways and consumers reach the edges.
 func (c Cluster) BinaryAddresses() []string {
@@ -129,19 +143,19 @@ func collect[T, V any](nodes []T, field func(T) V) []V {
 	return values
 }
 
-func (c Cluster) authorityFile(name string) string {
-	return filepath.Join(c.Dir, authorityFolder, name)
+// AuthorityFile is the path of a file beside the authority's key.
+func (c Cluster) AuthorityFile(name string) string {
+	return filepath.Join(c.Dir, AuthorityFolder, name)
 }
 
 const (
-	authorityKeyFile  = "private.pem"
-	authorityCertFile = "certificate.pem"
-	ticketKeyFile     = "ticket.key"
+	AuthorityKeyFile  = "private.pem"
+	AuthorityCertFile = "certificate.pem"
 )
 
 // Authority loads the cluster's authority.
 func (c Cluster) Authority() (*pki.Authority, error) {
-	file := c.authorityFile(authorityKeyFile)
+	file := c.AuthorityFile(AuthorityKeyFile)
 	authority, err := pki.LoadAuthority(file)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, fmt.Errorf("this needs the cluster's authority, which this folder lacks, so run it from the folder that has authority/: %w", err)
@@ -177,4 +191,24 @@ func owns(file string, got, want ID) error {
 		return fmt.Errorf("%s belongs to cluster %v, but %s names cluster %v", file, got, ClusterFile, want)
 	}
 	return nil
+}
+
+// CredentialPath is where the cluster's folder keeps a member's credential.
+func (c Cluster) CredentialPath(name string) string {
+	if name == pki.AdminName {
+		return filepath.Join(c.Dir, AdminFile)
+	}
+	return filepath.Join(c.Dir, c.folderOf(name), CredentialFile)
+}
+
+// folderOf returns the name of a node's folder.
+func (c Cluster) folderOf(name string) string {
+	for _, r := range c.Resized {
+		for index := range r.Size {
+			if place := c.Place(r.Group, index); c.ReplicaName(place) == name {
+				return c.FolderName(place)
+			}
+		}
+	}
+	return name
 }

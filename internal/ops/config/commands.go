@@ -14,16 +14,16 @@ func (c Cluster) IsCommand(prefix string) bool {
 	return slices.ContainsFunc(c.Commands, func(commands string) bool { return strings.HasPrefix(prefix, commands) })
 }
 
-// MayWriteCommands reports whether a grant is a gateway's, with a right to any topic of commands.
-func (c Cluster) MayWriteCommands(g Grant) bool {
+// MayWriteCommands reports whether an identity is a gateway's, with a right to any topic of commands.
+func (c Cluster) MayWriteCommands(g pki.Identity) bool {
 	meetsCommands := func(right string) bool {
 		return c.IsCommand(right) || slices.ContainsFunc(c.Commands, func(prefix string) bool { return strings.HasPrefix(prefix, right) })
 	}
 	return g.Role == pki.RoleGateway && (len(g.Topics) == 0 || slices.ContainsFunc(g.Topics, meetsCommands))
 }
 
-// CheckGrant refuses a gateway's rights that a cluster of several groups could not honour.
-func (c Cluster) CheckGrant(g Grant) error {
+// CheckRights refuses a gateway's rights that a cluster of several groups could not honour.
+func (c Cluster) CheckRights(g pki.Identity) error {
 	if c.Splitting != nil && c.Splitting.Parent == 0 && c.AfterSplitting().MayWriteCommands(g) && wire.Owner(c.AfterSplitting().Map(), g.Name) == c.GroupCount() {
 		return fmt.Errorf("%q may write commands, and the split that is under way would move it to a group that refuses them: name it %q, give it fewer topics, or let the split finish",
 			g.Name, g.Name+wire.GroupSuffix+"0")

@@ -1,7 +1,6 @@
 package config
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -82,31 +81,6 @@ func (c Cluster) WithoutEdge(id int) Cluster {
 		c.RemovedEdges = append(slices.Clip(c.RemovedEdges), id)
 	}
 	return c
-}
-
-// AddEdge makes the folder of one more edge, records it in cluster.toml and returns its place.
-// The edge's id is the one in its addresses' Name, or else UnusedEdgeID.
-func (c *Cluster) AddEdge(authority *pki.Authority, addresses EdgeAddresses) (int, error) {
-	key, err := c.TicketKey()
-	if err != nil {
-		return 0, err
-	}
-	if addresses.Name == "" {
-		addresses.Name = pki.EdgeName(c.UnusedEdgeID())
-	}
-	next, err := c.WithEdge(addresses)
-	if err != nil {
-		return 0, err
-	}
-	place := len(c.Edges)
-	if _, err := next.Renew(authority, next.EdgeName(place)); err != nil {
-		return 0, err
-	}
-	if err := errors.Join(next.edge(place, key).Save(), next.TellOfParent(place), next.noteEdges(), next.Save()); err != nil {
-		return 0, err
-	}
-	*c = next
-	return place, nil
 }
 
 func (c Cluster) checkEdgeNames() error {

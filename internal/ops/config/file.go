@@ -1,4 +1,4 @@
-// Package config reads, checks and writes a cluster's folders:
+// Package config reads, checks and writes the files of a cluster's folders:
 //
 //	cluster.toml    every node's addresses     \
 //	authority/      the key that issues         > stay with the operator
@@ -33,14 +33,14 @@ const (
 	NodeFile       = "node.toml"
 	CredentialFile = "node.pem"
 
-	authorityFolder = "authority"
-	dataFolder      = "data"
+	AuthorityFolder = "authority"
+	DataFolder      = "data"
 )
 
 // Only their owner reads a cluster's files: most hold a key.
 const (
-	fileMode   = 0o600
-	folderMode = 0o700
+	FileMode   = 0o600
+	FolderMode = 0o700
 )
 
 type validator interface{ Validate() error }
@@ -119,7 +119,7 @@ func save(file string, value validator) error {
 // WritePrivate replaces file, whole or not at all, with one that only its owner
 // can read, whatever the mode of the old one. The result survives a power cut.
 func WritePrivate(file string, data []byte) error {
-	pending, err := renameio.NewPendingFile(file, renameio.WithStaticPermissions(fileMode), renameio.WithTempDir(filepath.Dir(file)))
+	pending, err := renameio.NewPendingFile(file, renameio.WithStaticPermissions(FileMode), renameio.WithTempDir(filepath.Dir(file)))
 	if err != nil {
 		return err
 	}

@@ -93,3 +93,19 @@ func (e Edge) Group(index int) (wire.Group, []string) {
 	}
 	return groupIn(e.Cluster, e.Groups, len(e.Splits), index), slices.Clip(e.Replicas[first(index):first(index+1)])
 }
+
+// Histories returns that of each group.
+func (c Cluster) Histories() (all []ID) {
+	for group := range c.GroupCount() {
+		all = append(all, c.History(group))
+	}
+	return all
+}
+
+// CheckReplica reports an index that is not a replica's.
+func (c Cluster) CheckReplica(index int) error {
+	if index < 0 || index >= len(c.Replicas) {
+		return fmt.Errorf("there is no replica %d; they are 0 to %d", index, len(c.Replicas)-1)
+	}
+	return nil
+}

@@ -71,20 +71,21 @@ func (rs Resizes) Of(group int) Resized {
 	return Resized{}
 }
 
-func (rs Resizes) with(next Resized) Resizes {
+// With returns the list with a group's entry replaced or added.
+func (rs Resizes) With(next Resized) Resizes {
 	rs = append(slices.DeleteFunc(slices.Clone(rs), func(r Resized) bool { return r.Group == next.Group }), next)
 	slices.SortFunc(rs, func(a, b Resized) int { return a.Group - b.Group })
 	return rs
 }
 
-// withoutOther forgets a group's other lineup.
-func (rs Resizes) withoutOther(group int) Resizes {
+// WithoutOther forgets a group's other lineup.
+func (rs Resizes) WithoutOther(group int) Resizes {
 	r := rs.Of(group)
 	if r.Other == nil {
 		return rs
 	}
 	r.Other = nil
-	return rs.with(r)
+	return rs.With(r)
 }
 
 // size returns how many of a file's replicas a group has. Those that were never resized have equal shares of the rest.
@@ -150,7 +151,7 @@ func (c Cluster) WithLineup(group int, l Lineup) Cluster {
 		delete(c.MovedAt, c.ReplicaName(place))
 	}
 	c.Replicas, c.MovedAt = slices.Concat(c.Replicas[:first], l.Replicas, c.Replicas[end:]), merged(c.MovedAt, l.MovedAt)
-	c.Resized = c.Resized.with(Resized{Group: group, Lineup: l.Number, Size: len(l.Replicas), Since: l.Since, Other: &present})
+	c.Resized = c.Resized.With(Resized{Group: group, Lineup: l.Number, Size: len(l.Replicas), Since: l.Since, Other: &present})
 	return c
 }
 
@@ -181,6 +182,6 @@ func (c Cluster) FolderName(place int) string {
 
 // Renumbered returns c with another number for a group's lineup, and so with other folders for its replicas.
 func (c Cluster) Renumbered(group, lineup int) Cluster {
-	c.Resized = c.Resized.with(Resized{Group: group, Lineup: lineup, Size: c.SizeOf(group)})
+	c.Resized = c.Resized.With(Resized{Group: group, Lineup: lineup, Size: c.SizeOf(group)})
 	return c
 }

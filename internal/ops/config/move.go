@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"net"
-	"path/filepath"
 	"slices"
 	"strings"
 )
@@ -28,24 +27,6 @@ func (r Replica) Residence() Residence {
 		return Residence{}
 	}
 	return Residence{Since: r.Moved.Since, Peer: r.Peers[r.Index], Link: r.Moved.Link, Admin: r.Moved.Admin}
-}
-
-// MoveReplica remakes the folder of a replica that is running, for a new machine that is to take
-// over from the old. If pending, an earlier move has not happened, and this one replaces it.
-func (c *Cluster) MoveReplica(place int, host string, rate Size, pending bool) error {
-	next := *c
-	next.Former = maps.Clone(c.Former)
-	if next.Former == nil {
-		next.Former = map[string]ReplicaAddresses{}
-	}
-	if !pending {
-		next.Former[c.ReplicaName(place)] = c.Replicas[place]
-	}
-	if _, err := next.remakeReplica(place, host, rate); err != nil {
-		return err
-	}
-	*c = next
-	return nil
 }
 
 // After returns a replica's addresses once it has moved.
@@ -90,7 +71,7 @@ func (c Cluster) ForgetReturn(place int) Cluster {
 	return c
 }
 
-// CheckArrival is Cluster.CheckMachine and Cluster.CheckSite for a primary, when a replica is about to take over at a peer address.
+// CheckArrival is layout.CheckMachine and layout.CheckSite for a primary, when a replica is about to take over at a peer address.
 // It goes by where the others are now, which a command cannot know while another operator's move is under way. sites is by host.
 func (b *Book) CheckArrival(index int, address string, sites map[string]string) error {
 	host, former, beside := Host(address), Host(b.Address(index, 0)), 0
@@ -98,7 +79,7 @@ func (b *Book) CheckArrival(index int, address string, sites map[string]string) 
 		there := Host(b.Address(other, 0))
 		switch {
 		case other == index:
-		case sameMachine(there, host) && b.Residence(other).Since > 0:
+		case SameMachine(there, host) && b.Residence(other).Since > 0:
 			return fmt.Errorf("%s has replica %d, and its loss would then cost the group two replicas; move this one elsewhere", host, other)
 		case sites[there] == sites[host]:
 			beside++
@@ -123,7 +104,7 @@ func (c Cluster) WithMovePlan(place int, to, arrived Residence, calledOff bool) 
 		return c
 	}
 	if c.IsMoving(place, arrived) {
-		c = c.withoutPendingMove(place, arrived)
+		c = c.WithoutPendingMove(place, arrived)
 	}
 	if !calledOff {
 		c.Former = maps.Collect(maps.All(c.Former))
@@ -134,7 +115,8 @@ func (c Cluster) WithMovePlan(place int, to, arrived Residence, calledOff bool) 
 	return c
 }
 
-func (c Cluster) withoutPendingMove(place int, arrived Residence) Cluster {
+// WithoutPendingMove returns c with a replica back where it last arrived.
+func (c Cluster) WithoutPendingMove(place int, arrived Residence) Cluster {
 	name := c.ReplicaName(place)
 	c.Replicas, c.Former, c.MovedAt = slices.Clone(c.Replicas), maps.Clone(c.Former), maps.Clone(c.MovedAt)
 	c.Replicas[place] = c.Former[name]
@@ -150,33 +132,6 @@ func (c Cluster) withoutPendingMove(place int, arrived Residence) Cluster {
 func (c Cluster) Destination(place int) Residence {
 	at := c.Replicas[place]
 	return Residence{Since: c.MovedAt[c.ReplicaName(place)], Peer: at.Peer, Link: at.Link, Admin: at.Admin}
-}
-
-// HasMovedFolder reports whether a replica's folder here is the one for its Destination.
-func (c Cluster) HasMovedFolder(place int) bool {
-	var r Replica
-	return load(filepath.Join(c.ReplicaDir(place), NodeFile), &r) == nil && r.Residence().Since == c.Destination(place).Since
-}
-
-// CallOffMove puts a replica's addresses and its folder back to where it is, which is where it last arrived.
-func (c *Cluster) CallOffMove(place int, arrived Residence) error {
-	authority, err := c.Authority()
-	if err != nil {
-		return err
-	}
-	name, next := c.ReplicaName(place), c.withoutPendingMove(place, arrived)
-	folder := next.replica(place)
-	if arrived.Since > 0 {
-		folder.Moved = &Moved{Since: arrived.Since, Link: arrived.Link, Admin: arrived.Admin}
-	}
-	if _, err := next.Renew(authority, name); err != nil {
-		return err
-	}
-	if err := errors.Join(folder.Save(), next.spreadAddresses(), next.Save()); err != nil {
-		return err
-	}
-	*c = next
-	return nil
 }
 
 // former lists an address of each of some replicas from before its last move, or "". It is nil if none has moved.

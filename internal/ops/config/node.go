@@ -1,11 +1,15 @@
 package config
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
+
+	"github.com/pelletier/go-toml/v2"
 
 	"corvale.example/harrowgate/internal/proto/pki"
 )
@@ -57,7 +61,7 @@ func LoadReplica(dir string) (Replica, error) {
 }
 
 // DataDir is the folder that holds the replica's log and checkpoint.
-func (r Replica) DataDir() string { return filepath.Join(r.Dir, dataFolder) }
+func (r Replica) DataDir() string { return filepath.Join(r.Dir, DataFolder) }
 
 // Save rewrites the replica's node.toml.
 func (r Replica) Save() error { return save(filepath.Join(r.Dir, NodeFile), r) }
@@ -140,4 +144,45 @@ func checkCredential(dir string, c *pki.Credential, cluster ID, name string) err
 			dir, NodeFile, name, cluster, CredentialFile, c.Name, ID(c.Cluster))
 	}
 	return nil
+}
+
+// BudgetBeside returns the disk budget in the node.toml beside a data folder, or 0 if none can be read.
+func BudgetBeside(data string) Size {
+	var r Replica
+	if load(filepath.Join(data, "..", NodeFile), &r) != nil {
+		return 0
+	}
+	return r.DiskBudget
+}
+
+// Read fills r from the node.toml in a folder, which need have no credential.
+func (r *Replica) Read(dir string) error { return load(filepath.Join(dir, NodeFile), r) }
+
+// Read is Replica.Read.
+func (e *Edge) Read(dir string) error { return load(filepath.Join(dir, NodeFile), e) }
+
+// Edit reads the node.toml in r.Dir, if there is one, and saves what change does to r.
+func (r *Replica) Edit(change func()) error { return rewrite(r.Dir, r, change) }
+
+// Edit is Replica.Edit.
+func (e *Edge) Edit(change func()) error { return rewrite(e.Dir, e, change) }
+
+func rewrite(dir string, node validator, change func()) error {
+	file := filepath.Join(dir, NodeFile)
+	if err := load(file, node); errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	before, _ := toml.Marshal(node)
+	change()
+	if after, _ := toml.Marshal(node); bytes.Equal(before, after) {
+		return nil // saving would drop the operator's comments
+	}
+	return save(file, node)
+}
+
+// SetEdgesToTell sets what EdgesToTell returns.
+func (r Replica) SetEdgesToTell(addresses []string) error {
+	return WritePrivate(filepath.Join(r.Dir, edgesFile), []byte(strings.Join(addresses, "\n")+"\n"))
 }

@@ -11,12 +11,8 @@ import (
 	"corvale.example/harrowgate/internal/base/vfs"
 )
 
-const (
-	// backupsFile, beside the authority's key, has the URLs of the stores to which the cluster and its ancestors have been backed up.
-	backupsFile = "backups.txt"
-	// maxNotes bounds the lines of Notes. The oldest give way.
-	maxNotes = 1024
-)
+// maxNotes bounds the lines of Notes. The oldest give way.
+const maxNotes = 1024
 
 // Notes is the path of a small file that has a set of lines.
 type Notes string
@@ -51,24 +47,4 @@ func (n Notes) Add(more ...string) error {
 		return err
 	}
 	return WritePrivate(string(n), []byte(strings.Join(lines[max(0, len(lines)-maxNotes):], "\n")+"\n"))
-}
-
-// Backups returns the URLs that NoteBackup has been given, in this folder or those that it was made from.
-// It returns none if the file cannot be read, since that must not stop a salvage.
-func (c Cluster) Backups() []string {
-	urls, _ := Notes(c.authorityFile(backupsFile)).Read()
-	return urls
-}
-
-// NoteBackup notes a store's URL, if the folder has the authority's key and so can go back in time.
-func (c Cluster) NoteBackup(url string) error {
-	if _, err := os.Stat(c.authorityFile(authorityKeyFile)); errors.Is(err, os.ErrNotExist) {
-		return nil
-	}
-	return Notes(c.authorityFile(backupsFile)).Add(url)
-}
-
-// bequeathNotes adds the folder's notes of its stores to another folder's.
-func (c Cluster) bequeathNotes(to Cluster) error {
-	return Notes(to.authorityFile(backupsFile)).Add(c.Backups()...)
 }

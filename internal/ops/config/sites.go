@@ -1,34 +1,33 @@
 package config
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
 )
 
-// SitesInUse returns the site of each host that has a replica or is to get one, by the host's name in lower case. It is "" for a host that no site lists.
-func (c Cluster) SitesInUse() map[string]string {
-	sites := map[string]string{}
-	for _, r := range slices.Concat(c.Replicas, c.otherReplicas()) {
-		sites[strings.ToLower(Host(r.Peer))] = c.Sites.Of(Host(r.Peer))
-	}
-	return sites
-}
+// Sites lists, by name, the hosts that could be lost together.
+type Sites map[string][]string
 
-// WithRecordedSites adds the sites that other operators have recorded for hosts in use. It refuses a file that contradicts them.
-func (c Cluster) WithRecordedSites(recorded map[string]string) (Cluster, error) {
-	own, sites := c.SitesInUse(), Sites{}
-	maps.Copy(sites, c.Sites)
-	for _, host := range slices.Sorted(maps.Keys(own)) {
-		switch site := recorded[host]; {
-		case site == "" || site == own[host]:
-		case own[host] == "":
-			sites[site], c.Sites = append(slices.Clip(sites[site]), host), sites
-		default:
-			return c, fmt.Errorf(`the cluster has %s at site %s, and %s has it at site %s; correct the file, or if that is right, run "harrowgate spread --site"`,
-				host, site, ClusterFile, own[host])
+// Hosts lists the hosts of all sites, taking one from each in turn.
+func (s Sites) Hosts() (hosts []string) {
+	for nth, more := 0, true; more; nth++ {
+		more = false
+		for _, site := range slices.Sorted(maps.Keys(s)) {
+			if nth < len(s[site]) {
+				hosts, more = append(hosts, s[site][nth]), true
+			}
 		}
 	}
-	return c, nil
+	return hosts
+}
+
+// Of returns the site of a host, or "".
+func (s Sites) Of(host string) string {
+	for _, site := range slices.Sorted(maps.Keys(s)) {
+		if slices.ContainsFunc(s[site], func(h string) bool { return strings.EqualFold(h, host) }) {
+			return site
+		}
+	}
+	return ""
 }

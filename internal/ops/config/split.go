@@ -1,7 +1,6 @@
 package config
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -103,7 +102,7 @@ func addChild(s Split, cluster ID, histories *[]ID, splits *[]Split, resized *Re
 	if len(*histories) == 0 {
 		*histories = []ID{cluster}
 	}
-	*resized = resized.with(Resized{Group: len(*histories), Lineup: s.Lineup.Number, Size: len(s.Lineup.Replicas), Since: s.Lineup.Since})
+	*resized = resized.With(Resized{Group: len(*histories), Lineup: s.Lineup.Number, Size: len(s.Lineup.Replicas), Since: s.Lineup.Since})
 	*histories, *splits = append(slices.Clip(*histories), s.ID), append(slices.Clip(*splits), s)
 }
 
@@ -147,44 +146,6 @@ func (c Cluster) AfterSplitting() Cluster {
 	g := c.GroupMap().With(c.Splitting.Split)
 	g.Commands = c.Splitting.Commands
 	return c.WithSplits(g)
-}
-
-// PlanSplit makes the folders of a split's child, with the settings of the parent's running replicas. It records the plan in cluster.toml last.
-func (c *Cluster) PlanSplit(s Splitting, rate Size, running Running) error {
-	planned := *c
-	planned.Splitting = &s
-	forked := c.forkOf(s.Parent, s.Lineup, rate)
-	forked.Group = &s.Parent
-	if err := c.makeForkedFolders(s.Parent, planned.AfterSplitting(), c.GroupCount(), forked, running); err != nil {
-		return err
-	}
-	if err := planned.SaveGroups(); err != nil {
-		return err
-	}
-	*c = planned
-	return nil
-}
-
-// SaveGroups rewrites cluster.toml, and what the nodes' folders in the cluster's own say of the groups.
-func (c Cluster) SaveGroups() error { return errors.Join(c.spreadAddresses(), c.Save()) }
-
-// EachGrant visits the register's grants, oldest first, and reports whether the register is complete.
-func (c Cluster) EachGrant(visit func(Grant)) (complete bool, err error) {
-	err = c.readRegister(func(r *registerReader) error {
-		complete = r.complete()
-		return r.each(0, func(line []byte) error {
-			name, text, isGrant := bytes.Cut(line, []byte("\t"))
-			if !isGrant {
-				return nil
-			}
-			g, err := parseGrant(name, text)
-			if err == nil {
-				visit(g)
-			}
-			return err
-		})
-	})
-	return complete, err
 }
 
 // keptSplits is what an edge has heard of splits. So it needs no new node.toml after one.

@@ -1,7 +1,6 @@
 package config
 
 import (
-	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
@@ -24,21 +23,4 @@ func EndStandby(dir string) error {
 		return err
 	}
 	return errors.Join(os.RemoveAll(filepath.Join(dir, BackupKeyFile)), vfs.OS(dir).SyncDir())
-}
-
-// endStandbyIfPromoted is for a replica's folder that is made anew. The operator's copy of it may date from before the promotion.
-func (c Cluster) endStandbyIfPromoted(place int) error {
-	var mark struct {
-		Decided *struct{} `json:"decided"`
-	}
-	text, err := os.ReadFile(filepath.Join(c.Dir, StandbyFile))
-	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	if err := json.Unmarshal(text, &mark); err != nil || mark.Decided == nil {
-		return err
-	}
-	return EndStandby(c.ReplicaDir(place))
 }

@@ -1,16 +1,9 @@
 package config
 
 import (
-	"crypto/rand"
 	"errors"
-	"io"
-	"os"
-	"path/filepath"
 	"slices"
 
-	"github.com/google/renameio/v2"
-
-	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -43,7 +36,7 @@ func (c Cluster) WithGroups(m *wire.Map, count int) (Cluster, error) {
 	}
 	c.Groups = slices.Clone(c.Groups[:count])
 	for i := range c.Groups {
-		rand.Read(c.Groups[i][lineageBytes:])
+		c.Groups[i] = AnotherHistory(c.Groups[i])
 	}
 	return c, nil
 }
@@ -78,50 +71,4 @@ func (c Cluster) WithEdgesApart() Cluster {
 		c.Edges[place].Name, c.NextEdgeID = pki.EdgeName(c.NextEdgeID), c.NextEdgeID+1
 	}
 	return c
-}
-
-// Endow gives a successor that has issued nothing c's authority and register, as they are now.
-func (c Cluster) Endow(successor Cluster) error {
-	return errors.Join(c.copyAuthorityFiles(successor, authorityKeyFile, authorityCertFile, registerFile), c.copySignerFiles(successor), c.bequeathNotes(successor))
-}
-
-// CopyAuthority replaces another folder's authority with c's.
-func (c Cluster) CopyAuthority(to Cluster) error {
-	return c.copyAuthorityFiles(to, authorityKeyFile, authorityCertFile)
-}
-
-// CopyTo makes a folder with all of c's that a restore needs.
-func (c Cluster) CopyTo(dir string) error {
-	to := c
-	to.Dir = dir
-	if err := vfs.MakeDir(to.authorityFile("")); err != nil {
-		return err
-	}
-	return errors.Join(c.Endow(to), c.CopyRevocations(to), c.copyAuthorityFiles(to, StatementFile, salvagesFile, ownEdgesFile, ParentEdgesFile), to.Save())
-}
-
-// copyAuthorityFiles passes over those that c lacks.
-func (c Cluster) copyAuthorityFiles(to Cluster, names ...string) (err error) {
-	for _, name := range names {
-		if _, lacking := os.Stat(c.authorityFile(name)); !errors.Is(lacking, os.ErrNotExist) {
-			err = errors.Join(err, copyPrivate(c.authorityFile(name), to.authorityFile(name)))
-		}
-	}
-	return errors.Join(err, vfs.OS(to.authorityFile("")).SyncDir())
-}
-
-func copyPrivate(from, to string) error {
-	in, err := os.Open(from)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = in.Close() }()
-	out, err := renameio.NewPendingFile(to, renameio.WithPermissions(0o600), renameio.WithTempDir(filepath.Dir(to)))
-	if err != nil {
-		return err
-	}
-	if _, err = io.Copy(out.File, in); err == nil {
-		err = out.CloseAtomicallyReplace()
-	}
-	return errors.Join(err, out.Cleanup())
 }

@@ -15,6 +15,8 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -64,13 +66,13 @@ func (l *List) Add(ctx context.Context, host string, basePort int) (added Added,
 	running, err := l.running(ctx)
 	if running && err == nil {
 		addresses, err = l.reserve(ctx, host, basePort)
-	} else if !l.Cluster.IsUnstarted() {
+	} else if !folders.IsUnstarted(l.Cluster) {
 		addresses.Name = pki.EdgeName(l.Cluster.UnusedEdgeID() + leastLeap + mathrand.IntN(mostLeap-leastLeap))
 	}
 	if err != nil {
 		return added, fmt.Errorf("no edge was added: %w", err)
 	}
-	added.Place, err = l.Cluster.AddEdge(authority, addresses)
+	added.Place, err = folders.AddEdge(&l.Cluster, authority, addresses)
 	added.Unconfirmed = l.seen == 0
 	if err == nil {
 		err = l.dropIntent()
@@ -195,8 +197,8 @@ func (l *List) Remove(ctx context.Context, id int) error {
 	}
 	l.Cluster = l.Cluster.WithoutEdge(id)
 	// With this in the folder's record, a cluster that is salvaged from an older copy refuses the edge too.
-	shutOut := []config.Revocation{{Name: pki.EdgeName(id), IssuedBefore: uint64(time.Now().UnixNano())}}
-	return errors.Join(l.Cluster.Save(), l.Cluster.RecordRevocations(config.RevocationApplied, shutOut), l.shutOutEverywhere(ctx))
+	shutOut := []registry.Revocation{{Name: pki.EdgeName(id), IssuedBefore: uint64(time.Now().UnixNano())}}
+	return errors.Join(l.Cluster.Save(), registry.Of(l.Cluster).RecordRevocations(registry.RevocationApplied, shutOut), l.shutOutEverywhere(ctx))
 }
 
 // shutOutEverywhere returns once each group enforces the first group's removals, even after a power cut.

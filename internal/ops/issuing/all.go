@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/namelist"
+	"corvale.example/harrowgate/internal/ops/registry"
 )
 
 // partSize is how many names of a list are finished together.
@@ -43,7 +43,7 @@ func (is *Issuer) All(ctx context.Context, list namelist.List) (rotated int, _ e
 
 	// One part is signed and written while the one before is finished.
 	group, running := errgroup.WithContext(ctx)
-	written, first := make(chan []config.Grant), out.Done
+	written, first := make(chan []registry.Grant), out.Done
 	group.Go(func() error {
 		defer close(written)
 		for part := range slices.Chunk(grants, partSize) {
@@ -84,7 +84,7 @@ func (is *Issuer) All(ctx context.Context, list namelist.List) (rotated int, _ e
 // writers is how many files are written at once. Each writer has a folder, since files in one are created in turn.
 const writers = 64
 
-func (is *Issuer) writePart(ctx context.Context, stage string, part []config.Grant) error {
+func (is *Issuer) writePart(ctx context.Context, stage string, part []registry.Grant) error {
 	var group errgroup.Group
 	for writer := range min(writers, len(part)) {
 		group.Go(func() error {
@@ -99,7 +99,7 @@ func (is *Issuer) writePart(ctx context.Context, stage string, part []config.Gra
 	return group.Wait()
 }
 
-func (is *Issuer) write(dir string, g *config.Grant) error {
+func (is *Issuer) write(dir string, g *registry.Grant) error {
 	c, err := is.issue(g)
 	if err != nil {
 		return err
@@ -114,13 +114,13 @@ func (is *Issuer) write(dir string, g *config.Grant) error {
 }
 
 // finishPart gives a part's files their places only once the cluster holds their commands and the register has them.
-func (is *Issuer) finishPart(ctx context.Context, out *folder, part []config.Grant) error {
+func (is *Issuer) finishPart(ctx context.Context, out *folder, part []registry.Grant) error {
 	err := out.secure(len(part))
 	if err == nil {
 		err = is.hold(ctx, part)
 	}
 	if err == nil {
-		err = is.Cluster.Record(part)
+		err = registry.Of(is.Cluster).Record(part)
 	}
 	if err == nil {
 		err = out.advance(len(part))

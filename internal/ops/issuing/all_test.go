@@ -10,7 +10,9 @@ import (
 	"testing"
 
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/ops/namelist"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -27,7 +29,7 @@ func TestAnInterruptedListGoesOnAndIssuesEachNameOnce(t *testing.T) {
 	for _, host := range []string{"127.0.0.1", "127.0.0.2", "127.0.0.3"} {
 		spec.Replicas = append(spec.Replicas, config.ReplicaAddresses{Peer: host + ":1", Link: host + ":2", Admin: host + ":3"})
 	}
-	cluster, err := config.Create(t.TempDir(), spec, func(config.Cluster) error { return nil })
+	cluster, err := folders.Create(t.TempDir(), spec, func(config.Cluster) error { return nil })
 	must(err)
 	must(os.Remove(cluster.CredentialPath(pki.AdminName))) // so that nothing is dialled
 	var list namelist.List
@@ -68,7 +70,7 @@ func TestAnInterruptedListGoesOnAndIssuesEachNameOnce(t *testing.T) {
 		t.Errorf("the folder has %d entries for %d names", len(files), len(list.Names))
 	}
 	var listed []string
-	for page := (config.Page{Limit: 7}); ; {
+	for page := (registry.Page{Limit: 7}); ; {
 		listing, err := List(t.Context(), cluster, page, false, 0)
 		must(err)
 		for _, c := range listing.Certificates {

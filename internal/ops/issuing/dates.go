@@ -9,7 +9,9 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/ops/namelist"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/ops/revoking"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
@@ -32,7 +34,7 @@ func ClockLead(ctx context.Context, cluster config.Cluster, now func() time.Time
 	defer client.Close()
 	overview := client.Glance(ctx)
 	asked := now()
-	answer, err := client.Revoked(ctx, overview, []string{cluster.Members()[0]})
+	answer, err := client.Revoked(ctx, overview, []string{folders.Members(cluster)[0]})
 	if err != nil {
 		return 0, false, nil //nolint:nilerr // issuing needs no cluster
 	}
@@ -54,7 +56,7 @@ type Dates struct {
 	began        time.Time                  // not after any of them
 	earliest     map[string]uint64          // for each name that is revoked through a time which this machine's clock has not reached
 	precedents   map[string]wire.Precedents // for each name with a past; nil if the clock was checked
-	revoked      map[string]config.RevokedName
+	revoked      map[string]registry.RevokedName
 	neverRevoked map[string]bool // by the word of every group
 }
 
@@ -78,7 +80,7 @@ func NewDates(ctx context.Context, cluster config.Cluster, names []string, conta
 	if contact.ClockChecked {
 		names = ahead
 	}
-	register, err := cluster.Register(names)
+	register, err := registry.Of(cluster).Register(names)
 	if err != nil {
 		return d, err
 	}
@@ -94,9 +96,9 @@ func NewDates(ctx context.Context, cluster config.Cluster, names []string, conta
 }
 
 // knownRevocations returns the folder's revocations by name, with what the cluster has applied of some names.
-func knownRevocations(ctx context.Context, cluster config.Cluster, names []string, contact Contact) (_ map[string]config.RevokedName, neverRevoked map[string]bool, _ error) {
-	recorded, err := cluster.Revocations()
-	known, applied := make(map[string]config.RevokedName, len(recorded)), map[string]uint64{}
+func knownRevocations(ctx context.Context, cluster config.Cluster, names []string, contact Contact) (_ map[string]registry.RevokedName, neverRevoked map[string]bool, _ error) {
+	recorded, err := registry.Of(cluster).Revocations()
+	known, applied := make(map[string]registry.RevokedName, len(recorded)), map[string]uint64{}
 	for _, r := range recorded {
 		known[r.Name] = r
 	}
@@ -105,14 +107,14 @@ func knownRevocations(ctx context.Context, cluster config.Cluster, names []strin
 	}
 	for name, before := range applied {
 		if r := known[name]; before > r.Applied {
-			known[name] = config.RevokedName{Name: name, Applied: before, Pending: slices.DeleteFunc(r.Pending, func(t uint64) bool { return t <= before })}
+			known[name] = registry.RevokedName{Name: name, Applied: before, Pending: slices.DeleteFunc(r.Pending, func(t uint64) bool { return t <= before })}
 		}
 	}
 	return known, neverRevoked, err
 }
 
 // precedentsOf returns those of each of a register's names that has been issued or revoked before.
-func precedentsOf(register config.Register, revocations map[string]config.RevokedName, warn func(error)) map[string]wire.Precedents {
+func precedentsOf(register registry.Register, revocations map[string]registry.RevokedName, warn func(error)) map[string]wire.Precedents {
 	precedents := map[string]wire.Precedents{}
 	var unsure []string
 	for name, grants := range register.Grants {

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/namelist"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -37,7 +37,7 @@ func (is *Issuer) Enrol(ctx context.Context, list namelist.List, factories []*x5
 		grants, err = is.newEnrolments(ctx, list.Names, grants, pins)
 	}
 	if err == nil {
-		err = is.Cluster.AddFactories(factories)
+		err = registry.Of(is.Cluster).AddFactories(factories)
 	}
 	if err != nil {
 		return 0, err
@@ -45,7 +45,7 @@ func (is *Issuer) Enrol(ctx context.Context, list namelist.List, factories []*x5
 	defer is.index()
 	for part := range slices.Chunk(grants, partSize) {
 		if err = is.hold(ctx, part); err == nil {
-			err = is.Cluster.Record(part)
+			err = registry.Of(is.Cluster).Record(part)
 		}
 		if err != nil {
 			return 0, fmt.Errorf("%d of %d are enrolled; run the same command again for the rest: %w", added, len(grants), err)
@@ -59,8 +59,8 @@ func (is *Issuer) Enrol(ctx context.Context, list namelist.List, factories []*x5
 }
 
 // newEnrolments completes the grants, and drops those that are in force already. It refuses a name that belongs to another device.
-func (is *Issuer) newEnrolments(ctx context.Context, names []string, grants []config.Grant, factories []pki.Pin) (fresh []config.Grant, _ error) {
-	register, err := is.Cluster.Register(names)
+func (is *Issuer) newEnrolments(ctx context.Context, names []string, grants []registry.Grant, factories []pki.Pin) (fresh []registry.Grant, _ error) {
+	register, err := registry.Of(is.Cluster).Register(names)
 	if err != nil {
 		return nil, err
 	}
@@ -72,15 +72,15 @@ func (is *Issuer) newEnrolments(ctx context.Context, names []string, grants []co
 	for _, g := range grants {
 		g.Factories, g.Issued, g.Readmitted = factories, is.dates.Earliest(g.Name), revokedBefore[g.Name]
 		g.Precedents = is.dates.Precedents(g.Name)
-		last, replacedBefore := config.Enrolment(register.Grants[g.Name])
+		last, replacedBefore := registry.Enrolment(register.Grants[g.Name])
 		inForce := last.IsEnrolment() && last.Issued >= replacedBefore && !last.IsRevoked(g.Readmitted)
-		standing := slices.DeleteFunc(register.Grants[g.Name], func(old config.Grant) bool {
+		standing := slices.DeleteFunc(register.Grants[g.Name], func(old registry.Grant) bool {
 			return old.IsEnrolment() || old.Expired() && is.dates.began.After(old.Unrecorded) || old.IsRevoked(g.Readmitted)
 		})
 		if inForce {
 			standing = append(standing, last)
 		}
-		isAnothers := func(old config.Grant) bool {
+		isAnothers := func(old registry.Grant) bool {
 			return old.BySerial != g.BySerial || !slices.ContainsFunc(old.Factories, func(pin pki.Pin) bool { return slices.Contains(factories, pin) })
 		}
 		revoked := last.IsEnrolment() && last.IsRevoked(g.Readmitted) // its factory key may have been stolen

@@ -10,6 +10,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -17,7 +18,7 @@ import (
 const unfinished = ".unfinished-"
 
 // writeOne asks for the hold only when nothing is left to fail but a change of name.
-func (is *Issuer) writeOne(ctx context.Context, c *pki.Credential, grants []config.Grant) error {
+func (is *Issuer) writeOne(ctx context.Context, c *pki.Credential, grants []registry.Grant) error {
 	parent := filepath.Dir(is.Out)
 	dir, err := os.MkdirTemp(parent, unfinished)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/namelist"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/ops/revoking"
 )
 
@@ -21,11 +22,11 @@ const EndAHold = "The cluster may hold the records of --follow until each name i
 
 // UnfinishedHolds names the gateways that the cluster was asked to hold records for, and that have been neither issued nor revoked since.
 func UnfinishedHolds(cluster config.Cluster) ([]string, error) {
-	holds, err := cluster.UnfinishedHolds()
+	holds, err := registry.Of(cluster).UnfinishedHolds()
 	if err != nil || len(holds) == 0 {
 		return nil, err
 	}
-	revocations, err := cluster.Revocations()
+	revocations, err := registry.Of(cluster).Revocations()
 	for _, r := range revocations {
 		if r.Applied > holds[r.Name] {
 			delete(holds, r.Name)
@@ -37,7 +38,7 @@ func UnfinishedHolds(cluster config.Cluster) ([]string, error) {
 // hold has the cluster hold what these grants follow, once their certificates are written and before those get their
 // files' names. Until they are recorded, it also goes on holding what the names followed before, in case the command gets no further.
 // A hold is never taken back: the name may have a certificate that this folder does not know of.
-func (is *Issuer) hold(ctx context.Context, grants []config.Grant) error {
+func (is *Issuer) hold(ctx context.Context, grants []registry.Grant) error {
 	var followers []admin.Follower
 	var names []string
 	now := uint64(is.dates.began.UnixNano())
@@ -69,7 +70,7 @@ func (is *Issuer) hold(ctx context.Context, grants []config.Grant) error {
 	if err != nil {
 		return fmt.Errorf("nothing was issued, because the cluster must first agree to hold the records of --follow (%w). Try again when it is running", err)
 	}
-	if err := is.Cluster.NoteHolds(names, now); err != nil {
+	if err := registry.Of(is.Cluster).NoteHolds(names, now); err != nil {
 		return fmt.Errorf("nothing was issued: %w", err)
 	}
 	if err := client.Hold(ctx, followers); err != nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 )
 
 // inUsePage is how many names InUse holds at once.
@@ -13,21 +14,21 @@ const inUsePage = 1 << 14
 
 // InUse visits, by name, the wanted grants that a client may still connect with. It leaves out one that
 // has ended or is revoked, an enrolment that no device has used, and one whose holder has connected with a newer one.
-func InUse(ctx context.Context, cluster config.Cluster, wanted func(config.Grant) bool, visit func(config.Grant)) error {
-	for page := (config.Page{Limit: inUsePage}); ctx.Err() == nil; {
-		grants, _, err := cluster.Grants(page)
+func InUse(ctx context.Context, cluster config.Cluster, wanted func(registry.Grant) bool, visit func(registry.Grant)) error {
+	for page := (registry.Page{Limit: inUsePage}); ctx.Err() == nil; {
+		grants, _, err := registry.Of(cluster).Grants(page)
 		if err != nil || len(grants) == 0 {
 			return err
 		}
 		page.After = grants[len(grants)-1].Name
 		newestSeen := map[[2]string]uint64{}
-		holder := func(g config.Grant) [2]string { return [2]string{g.Name, string(g.Role)} }
+		holder := func(g registry.Grant) [2]string { return [2]string{g.Name, string(g.Role)} }
 		for _, g := range grants {
 			if g.Seen != nil {
 				newestSeen[holder(g)] = max(newestSeen[holder(g)], g.Issued)
 			}
 		}
-		grants = slices.DeleteFunc(grants, func(g config.Grant) bool {
+		grants = slices.DeleteFunc(grants, func(g registry.Grant) bool {
 			unused := (g.Unclaimed() || g.Expired()) && time.Now().After(g.Unrecorded)
 			return unused || g.Issued < newestSeen[holder(g)] || !wanted(g)
 		})
@@ -39,11 +40,11 @@ func InUse(ctx context.Context, cluster config.Cluster, wanted func(config.Grant
 }
 
 // EachUnrevoked visits those of some grants that neither the folder nor the cluster knows to be revoked.
-func EachUnrevoked(ctx context.Context, cluster config.Cluster, grants []config.Grant, visit func(config.Grant)) error {
+func EachUnrevoked(ctx context.Context, cluster config.Cluster, grants []registry.Grant, visit func(registry.Grant)) error {
 	if len(grants) == 0 {
 		return nil
 	}
-	revocations, err := cluster.Revocations()
+	revocations, err := registry.Of(cluster).Revocations()
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/namelist"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -32,8 +33,8 @@ type Issuer struct {
 	dates     Dates
 	logged    config.Cluster // see withLoggedSplits
 
-	affectsFollowing bool                    // some grant has prefixes to follow, or its name may have a hold
-	before           map[string]config.Grant // the last grant of each name that is to follow something
+	affectsFollowing bool                      // some grant has prefixes to follow, or its name may have a hold
+	before           map[string]registry.Grant // the last grant of each name that is to follow something
 }
 
 func (is *Issuer) begin(ctx context.Context, names []string, inFolder bool) (err error) {
@@ -45,12 +46,12 @@ func (is *Issuer) begin(ctx context.Context, names []string, inFolder bool) (err
 		return err
 	}
 	is.logged = is.withLoggedSplits(ctx)
-	is.before = map[string]config.Grant{}
+	is.before = map[string]registry.Grant{}
 	return is.loadRequests(names, inFolder)
 }
 
 func (is *Issuer) index() {
-	if err := is.Cluster.IndexRegister(); err != nil {
+	if err := registry.Of(is.Cluster).IndexRegister(); err != nil {
 		is.Warn(fmt.Errorf("the register's index is not up to date, so commands may be slow: %w", err))
 	}
 }
@@ -76,7 +77,7 @@ func (is *Issuer) One(ctx context.Context, name string) (*pki.Credential, error)
 	if err := is.writeOne(ctx, c, grants); err != nil {
 		return nil, err
 	}
-	if err := is.Cluster.Record(grants); err != nil {
+	if err := registry.Of(is.Cluster).Record(grants); err != nil {
 		return nil, fmt.Errorf("%s was written but not recorded, so run this again: %w", is.Out, err)
 	}
 	is.index()
@@ -98,7 +99,7 @@ func (is *Issuer) loadRequests(names []string, inFolder bool) (err error) {
 }
 
 // issue makes the credential of a grant, and fills in the grant's time and the lifetime that it really has.
-func (is *Issuer) issue(g *config.Grant) (c *pki.Credential, err error) {
+func (is *Issuer) issue(g *registry.Grant) (c *pki.Credential, err error) {
 	id := g.Identity()
 	id.Issued, id.Precedents = is.dates.Now(g.Name), is.dates.Precedents(g.Name)
 	if key := is.keys[g.Name]; key != nil {
@@ -107,7 +108,7 @@ func (is *Issuer) issue(g *config.Grant) (c *pki.Credential, err error) {
 		c, err = is.authority.IssueFor(g.Lifetime.Duration, id)
 	}
 	if err == nil {
-		made := config.GrantOf(c)
+		made := registry.GrantOf(c)
 		g.Issued, g.Precedents, g.Authority = made.Issued, made.Precedents, made.Authority
 		if cut := made.Lifetime; cut.Duration < g.Lifetime.Duration-time.Second {
 			g.Wanted, g.Lifetime = g.Lifetime, cut // by the authority's own end

@@ -9,6 +9,7 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -35,8 +36,8 @@ type Listing struct {
 }
 
 // List returns a page. With expiring it has only the certificates that are not revoked, and end within a time or have ended.
-func List(ctx context.Context, cluster config.Cluster, page config.Page, expiring bool, within time.Duration) (Listing, error) {
-	revocations, err := cluster.Revocations()
+func List(ctx context.Context, cluster config.Cluster, page registry.Page, expiring bool, within time.Duration) (Listing, error) {
+	revocations, err := registry.Of(cluster).Revocations()
 	if err != nil {
 		return Listing{}, err
 	}
@@ -44,14 +45,14 @@ func List(ctx context.Context, cluster config.Cluster, page config.Page, expirin
 	for _, r := range revocations {
 		applied[r.Name], asked[r.Name] = r.Applied, r.Latest()
 	}
-	grants, complete, err := cluster.Grants(page)
+	grants, complete, err := registry.Of(cluster).Grants(page)
 	if err != nil {
 		return Listing{}, err
 	}
 	askApplied(ctx, cluster, namesOf(grants), applied)
 	askApplied(ctx, cluster, oldCertificatesOf(grants, applied), applied)
 	timeOf := func(name string) uint64 { return applied[name] }
-	slices.SortFunc(grants, func(a, b config.Grant) int {
+	slices.SortFunc(grants, func(a, b registry.Grant) int {
 		return cmp.Or(strings.Compare(a.Name, b.Name), cmp.Compare(a.Role, b.Role), cmp.Compare(a.Issued, b.Issued))
 	})
 	list, names := Listing{Certificates: []Certificate{}, Complete: complete}, 0
@@ -110,7 +111,7 @@ func askApplied(ctx context.Context, cluster config.Cluster, names []string, app
 }
 
 // oldCertificatesOf returns the names of the revocations that could cover some grants whatever their dates.
-func oldCertificatesOf(grants []config.Grant, applied map[string]uint64) (names []string) {
+func oldCertificatesOf(grants []registry.Grant, applied map[string]uint64) (names []string) {
 	for _, g := range grants {
 		if applied[g.Name] != 0 && !g.IsRevoked(applied[g.Name]) {
 			names = append(names, wire.OldCertificatesOf(g.Name))
@@ -119,7 +120,7 @@ func oldCertificatesOf(grants []config.Grant, applied map[string]uint64) (names 
 	return names
 }
 
-func namesOf(grants []config.Grant) []string {
+func namesOf(grants []registry.Grant) []string {
 	names := make([]string, len(grants))
 	for i, g := range grants {
 		names[i] = g.Name

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/namelist"
+	"corvale.example/harrowgate/internal/ops/registry"
 )
 
 // nameField stands for the credential's name in a prefix.
@@ -73,8 +73,8 @@ func (is *Issuer) checkApart(names []string, given, kept []claim) error {
 
 // grantsInForce returns the recorded certificates that are not known to have ended. It may leave out those
 // whose claims cannot share a head with these names', since that takes one name that begins with the other.
-func (is *Issuer) grantsInForce(names []string) ([]config.Grant, error) {
-	revocations, err := is.Cluster.Revocations()
+func (is *Issuer) grantsInForce(names []string) ([]registry.Grant, error) {
+	revocations, err := registry.Of(is.Cluster).Revocations()
 	if err != nil {
 		return nil, err
 	}
@@ -82,8 +82,8 @@ func (is *Issuer) grantsInForce(names []string) ([]config.Grant, error) {
 	for _, r := range revocations {
 		revokedBefore[r.Name] = r.Applied
 	}
-	grants, err := is.Cluster.RelatedGrants(names)
-	return slices.DeleteFunc(grants, func(g config.Grant) bool {
+	grants, err := registry.Of(is.Cluster).RelatedGrants(names)
+	return slices.DeleteFunc(grants, func(g registry.Grant) bool {
 		return g.Expired() && !g.IsEnrolment() || g.IsRevoked(revokedBefore[g.Name])
 	}), err
 }

@@ -6,14 +6,14 @@ import (
 	"slices"
 
 	"corvale.example/harrowgate/internal/ops/admin"
-	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/namelist"
+	"corvale.example/harrowgate/internal/ops/registry"
 )
 
 // checkNoneShutOut fails if a list has a name whose every certificate is revoked. A fleet's
 // list is seldom edited when a device is stolen, and rotating the fleet would let that name back in.
 func (is *Issuer) checkNoneShutOut(ctx context.Context, names []string) error {
-	register, err := is.Cluster.Register(names)
+	register, err := registry.Of(is.Cluster).Register(names)
 	if err != nil {
 		return err
 	}
@@ -22,7 +22,7 @@ func (is *Issuer) checkNoneShutOut(ctx context.Context, names []string) error {
 		return err
 	}
 	shutOut := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
-		spared := func(g config.Grant) bool { return !g.IsRevoked(revokedBefore[name]) }
+		spared := func(g registry.Grant) bool { return !g.IsRevoked(revokedBefore[name]) }
 		return revokedBefore[name] == 0 || slices.ContainsFunc(register.Grants[name], spared)
 	})
 	if len(shutOut) == 0 {
@@ -34,8 +34,8 @@ func (is *Issuer) checkNoneShutOut(ctx context.Context, names []string) error {
 
 // revocationsOf returns the time before which each name is revoked. The folder lacks revocations that
 // were made from another one, so a cluster that is running is asked about the names that may have been issued.
-func (is *Issuer) revocationsOf(ctx context.Context, names []string, register config.Register) (map[string]uint64, error) {
-	recorded, err := is.Cluster.Revocations()
+func (is *Issuer) revocationsOf(ctx context.Context, names []string, register registry.Register) (map[string]uint64, error) {
+	recorded, err := registry.Of(is.Cluster).Revocations()
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/namelist"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -53,7 +54,7 @@ func (r *Rights) TopicsGiven() bool { return r.AllTopics || len(r.Topics) > 0 }
 
 // grants decides what each name gets, and counts those that were issued before.
 // replaced is the credential that the new file overwrites, or nil.
-func (is *Issuer) grants(list namelist.List, replaced *pki.Credential) (grants []config.Grant, rotated int, err error) {
+func (is *Issuer) grants(list namelist.List, replaced *pki.Credential) (grants []registry.Grant, rotated int, err error) {
 	r := &is.Rights
 	for _, heading := range list.Ignored {
 		if word := strings.ToLower(heading); !r.TopicsGiven() && (strings.Contains(word, "topic") || strings.Contains(word, "prefix")) {
@@ -63,11 +64,11 @@ func (is *Issuer) grants(list namelist.List, replaced *pki.Credential) (grants [
 	if slices.Contains(list.Names, pki.AdminName) {
 		return nil, 0, fmt.Errorf("name %q is reserved for the cluster's own use; see \"harrowgate renew\"", pki.AdminName)
 	}
-	register, err := is.Cluster.Register(list.Names)
+	register, err := registry.Of(is.Cluster).Register(list.Names)
 	if err != nil {
 		return nil, 0, err
 	}
-	held, err := is.Cluster.UnfinishedHolds()
+	held, err := registry.Of(is.Cluster).UnfinishedHolds()
 	if err != nil {
 		return nil, 0, err
 	}
@@ -76,7 +77,7 @@ func (is *Issuer) grants(list namelist.List, replaced *pki.Credential) (grants [
 	for _, name := range list.Names {
 		earlier := register.Grants[name]
 		if replaced != nil && replaced.Name == name && replaced.Authority() == is.Cluster.AuthorityID() {
-			earlier = append(earlier, config.GrantOf(replaced))
+			earlier = append(earlier, registry.GrantOf(replaced))
 		}
 		last := r.last(earlier)
 		if last != nil {
@@ -85,7 +86,7 @@ func (is *Issuer) grants(list namelist.List, replaced *pki.Credential) (grants [
 			unrecorded = append(unrecorded, name)
 		}
 		g := r.grant(name, last)
-		if err := cmp.Or(g.Identity().Validate(), is.logged.CheckGrant(g)); err != nil {
+		if err := cmp.Or(g.Identity().Validate(), is.logged.CheckRights(g.Identity())); err != nil {
 			return nil, 0, err
 		}
 		is.affectsFollowing = is.affectsFollowing || held[name] != 0 || len(g.Follow) > 0 || last != nil && len(last.Follow) > 0
@@ -117,7 +118,7 @@ func (r *Rights) claimsGiven(name string) []claim {
 }
 
 // claimsKept returns what a grant has from the one before it.
-func (r *Rights) claimsKept(g config.Grant) (claims []claim) {
+func (r *Rights) claimsKept(g registry.Grant) (claims []claim) {
 	if len(r.Topics) == 0 {
 		claims = claimsOf(g.Name, g.Topics, true)
 	}
@@ -128,7 +129,7 @@ func (r *Rights) claimsKept(g config.Grant) (claims []claim) {
 }
 
 // last returns the newest of the grants that have this role, or nil.
-func (r *Rights) last(grants []config.Grant) (last *config.Grant) {
+func (r *Rights) last(grants []registry.Grant) (last *registry.Grant) {
 	for i, g := range grants {
 		if g.Role == r.Role && (last == nil || g.Issued > last.Issued) {
 			last = &grants[i]
@@ -137,8 +138,8 @@ func (r *Rights) last(grants []config.Grant) (last *config.Grant) {
 	return last
 }
 
-func (r *Rights) grant(name string, last *config.Grant) config.Grant {
-	g := config.Grant{Name: name, Role: r.Role, Lifetime: config.Duration{Duration: pki.DefaultLifetime}}
+func (r *Rights) grant(name string, last *registry.Grant) registry.Grant {
+	g := registry.Grant{Name: name, Role: r.Role, Lifetime: config.Duration{Duration: pki.DefaultLifetime}}
 	g.Topics, g.Follow = prefixesFor(name, r.Topics), prefixesFor(name, r.Follow)
 	if last != nil {
 		g.Priority, g.Lifetime = last.Priority, cmp.Or(last.Wanted, last.Lifetime)
@@ -164,14 +165,14 @@ func prefixesFor(name string, patterns []string) (prefixes []string) {
 // are known to have that. Otherwise it may be a narrower one that is mistyped, or older than the register.
 func (r *Rights) checkNoneNarrower(cluster config.Cluster, name string) error {
 	const fix = "give --topics, or --all-topics"
-	grants, complete, err := cluster.GrantsButGateways()
+	grants, complete, err := registry.Of(cluster).GrantsButGateways()
 	if err != nil {
 		return err
 	}
 	if !complete {
 		return fmt.Errorf("say what %s %s may read, since this folder has no record of whether it was issued before, with fewer topics: %s", r.Role, namelist.Quote(name), fix)
 	}
-	if at := slices.IndexFunc(grants, func(g config.Grant) bool { return g.Role == r.Role && len(g.Topics) > 0 }); at >= 0 {
+	if at := slices.IndexFunc(grants, func(g registry.Grant) bool { return g.Role == r.Role && len(g.Topics) > 0 }); at >= 0 {
 		return fmt.Errorf("say what %s %s may read, since the name is new here, and others such as %s may read only some topics: %s",
 			r.Role, namelist.Quote(name), namelist.Quote(grants[at].Name), fix)
 	}

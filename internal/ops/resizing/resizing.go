@@ -13,6 +13,8 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
+	"corvale.example/harrowgate/internal/ops/layout"
 )
 
 // A Group is one that may be resized. The caller holds its folder's lock.
@@ -20,7 +22,7 @@ type Group struct {
 	Cluster  config.Cluster // as admin.Serving gave it
 	Client   *admin.Client
 	Overview admin.Overview // which shows a primary
-	Running  config.Running
+	Running  folders.Running
 }
 
 // A Wish is what an operator asks for.
@@ -42,7 +44,7 @@ type Outcome struct {
 }
 
 func (w Wish) isMetBy(l config.Lineup) bool {
-	return len(l.Replicas) == w.Size && (len(w.Hosts) == 0 || config.SameHosts(w.Hosts, l.Hosts()))
+	return len(l.Replicas) == w.Size && (len(w.Hosts) == 0 || layout.SameHosts(w.Hosts, l.Hosts()))
 }
 
 func (g *Group) index() int { return g.Client.Group.Index }
@@ -74,7 +76,7 @@ func (g *Group) Resize(ctx context.Context, w Wish) (out Outcome, err error) {
 	if out.CalledOff, err = g.callOff(ctx, own); err != nil {
 		return out, err
 	}
-	next, err := g.Cluster.PlanLineup(g.index(), l, w.CopyRate, g.Running)
+	next, err := folders.PlanLineup(g.Cluster, g.index(), l, w.CopyRate, g.Running)
 	if err != nil {
 		return out, fmt.Errorf("%w; it is safe to run this again", err)
 	}
@@ -120,7 +122,7 @@ func (g *Group) Design(w Wish) (l config.Lineup, err error) {
 	case l.Number > config.MaxLineup:
 		return l, fmt.Errorf("the group has had %d resizes and splits, which is the most", config.MaxLineup)
 	case len(w.Hosts) > 0:
-		l.Replicas, err = g.Cluster.FreeAddresses(w.Hosts), g.Cluster.CheckHosts(w.Hosts)
+		l.Replicas, err = g.Cluster.FreeAddresses(w.Hosts), layout.CheckHosts(g.Cluster, w.Hosts)
 	case w.Addresses != nil:
 		l.Replicas, err = w.Addresses(w.Size)
 	default:
@@ -169,7 +171,7 @@ func (g *Group) callOff(ctx context.Context, own *config.Lineup) (*config.Lineup
 	if g.Cluster.Planned(g.index()) == nil {
 		return l, nil
 	}
-	return l, g.Cluster.ForgetPlan(g.index())
+	return l, folders.ForgetPlan(&g.Cluster, g.index())
 }
 
 // hasTakenOver is asked after a change has failed, as one does that waits for the primary of a lineup which has ended.

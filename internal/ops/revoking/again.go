@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/ops/admin"
-	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
 
@@ -28,7 +28,7 @@ type Repeated struct {
 // or has been restored. It calls first before the first group gets any: revoking the last certificate of a
 // gateway ends the hold on its commands, so that group must have heard of any newer one.
 func (r Revoker) Again(ctx context.Context, first func(context.Context) error) (done Repeated, _ error) {
-	recorded, err := r.Cluster.Revocations()
+	recorded, err := registry.Of(r.Cluster).Revocations()
 	if err != nil || len(recorded) == 0 {
 		return done, err
 	}
@@ -53,7 +53,7 @@ type held struct {
 	commit    uint64
 }
 
-func (r Revoker) againIn(ctx context.Context, c *admin.Client, recorded []config.RevokedName, first func(context.Context) error) (held, error) {
+func (r Revoker) againIn(ctx context.Context, c *admin.Client, recorded []registry.RevokedName, first func(context.Context) error) (held, error) {
 	step, cancel := context.WithTimeout(ctx, r.Timeout)
 	defer cancel()
 	primary, err := c.Primary(step)
@@ -138,7 +138,7 @@ func (r Revoker) isOtherGroupsReplica(group int, name string) bool {
 // spareReplica returns how much of a name's revocation may be committed, and why not all. Shutting out a replica
 // that is in use could stop the cluster. One that answers with an old certificate was restored, or came back after
 // "replace", so its pending revocations are struck out. One that is silent may be restarting, so they wait.
-func (r Revoker) spareReplica(ctx context.Context, c *admin.Client, n config.RevokedName, due uint64) (uint64, error) {
+func (r Revoker) spareReplica(ctx context.Context, c *admin.Client, n registry.RevokedName, due uint64) (uint64, error) {
 	_, index, found := r.replicaNamed(n.Name)
 	if !found {
 		return due, nil
@@ -151,24 +151,24 @@ func (r Revoker) spareReplica(ctx context.Context, c *admin.Client, n config.Rev
 	case issued == 0:
 		return n.Applied, fmt.Errorf("%s has yet to answer with its new certificate, so the old one is NOT revoked. To shut the old machine out now, run: %s", n.Name, byName)
 	}
-	var abandoned []config.Revocation
+	var abandoned []registry.Revocation
 	for _, t := range n.Pending {
 		if t > status.CertificateIssued {
-			abandoned = append(abandoned, config.Revocation{Name: n.Name, IssuedBefore: t})
+			abandoned = append(abandoned, registry.Revocation{Name: n.Name, IssuedBefore: t})
 		}
 	}
 	return 0, errors.Join(fmt.Errorf("%s is running with its old certificate, so that was NOT revoked. Give it its new node.pem, and then run: %s", n.Name, byName),
-		r.Cluster.RecordRevocations(config.RevocationRefused, abandoned))
+		registry.Of(r.Cluster).RecordRevocations(registry.RevocationRefused, abandoned))
 }
 
 // recordOutcomes records the pending revocations that every group now has. It strikes out those that
 // are dated in the future both here and there, or they would one day end certificates that were issued meanwhile.
-func (r Revoker) recordOutcomes(recorded []config.RevokedName, groups []held) error {
+func (r Revoker) recordOutcomes(recorded []registry.RevokedName, groups []held) error {
 	limit := latestRevocable(time.Now())
 	for _, g := range groups {
 		limit = max(limit, g.limit)
 	}
-	var applied, struck []config.Revocation
+	var applied, struck []registry.Revocation
 	var problems []error
 	for i, n := range recorded {
 		everywhere := n.Latest()
@@ -176,12 +176,12 @@ func (r Revoker) recordOutcomes(recorded []config.RevokedName, groups []held) er
 			everywhere = min(everywhere, g.before[i])
 		}
 		if everywhere > n.Applied {
-			applied = append(applied, config.Revocation{Name: n.Name, IssuedBefore: everywhere})
+			applied = append(applied, registry.Revocation{Name: n.Name, IssuedBefore: everywhere})
 		}
 		for _, t := range n.Pending {
 			switch {
 			case t > max(limit, everywhere):
-				struck = append(struck, config.Revocation{Name: n.Name, IssuedBefore: t})
+				struck = append(struck, registry.Revocation{Name: n.Name, IssuedBefore: t})
 				problems = append(problems, fmt.Errorf("that of %q is dated %s, in the future, and has been struck out; revoke the name again", n.Name, FormatTime(t)))
 			case t > everywhere && slices.ContainsFunc(groups, func(g held) bool { return t > g.limit }):
 				problems = append(problems, notReached(n.Name, t))
@@ -189,7 +189,7 @@ func (r Revoker) recordOutcomes(recorded []config.RevokedName, groups []held) er
 		}
 	}
 	// A folder that cannot be written keeps them as pending, which is safe.
-	_ = r.Cluster.RecordRevocations(config.RevocationApplied, applied)
-	_ = r.Cluster.RecordRevocations(config.RevocationRefused, struck)
+	_ = registry.Of(r.Cluster).RecordRevocations(registry.RevocationApplied, applied)
+	_ = registry.Of(r.Cluster).RecordRevocations(registry.RevocationRefused, struck)
 	return errors.Join(problems[:min(len(problems), shownProblems)]...)
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/ops/admin"
-	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/renewal"
 	"corvale.example/harrowgate/internal/proto/rule"
@@ -23,7 +23,7 @@ const successorLead = time.Millisecond
 // cover extends revocations that are dated by this machine's clock to the certificates with later dates. Those come from a clock
 // that is ahead of this one, and are known from the register, from the edges that have met them, or from the cluster's date and revocations.
 // It runs after the plain revocations, so that they wait for none of this.
-func (r Revoker) cover(ctx context.Context, revocations []admin.Revocation, register config.Register) (commit uint64, _ error) {
+func (r Revoker) cover(ctx context.Context, revocations []admin.Revocation, register registry.Register) (commit uint64, _ error) {
 	first := r.Groups[0]
 	met := admin.AskEdges[map[string]uint64](ctx, first, renewal.PostdatedPath)
 	var lag time.Duration
@@ -84,16 +84,16 @@ func (r Revoker) coverOld(ctx context.Context, revocations []admin.Revocation) e
 }
 
 // coverAgain commits the recorded revocations that are dated in the future to cover a certificate in the register.
-func (r Revoker) coverAgain(ctx context.Context, recorded []config.RevokedName) error {
+func (r Revoker) coverAgain(ctx context.Context, recorded []registry.RevokedName) error {
 	limit := latestRevocable(time.Now())
-	ahead := slices.DeleteFunc(slices.Clone(recorded), func(n config.RevokedName) bool { return n.Latest() <= limit })
+	ahead := slices.DeleteFunc(slices.Clone(recorded), func(n registry.RevokedName) bool { return n.Latest() <= limit })
 	if len(ahead) == 0 {
 		return nil
 	}
-	register, err := r.Cluster.Register(namesOf(ahead))
+	register, err := registry.Of(r.Cluster).Register(namesOf(ahead))
 	var list []admin.Revocation
 	for _, n := range ahead {
-		if slices.ContainsFunc(register.Grants[n.Name], func(g config.Grant) bool { return g.Issued+1 == n.Latest() }) {
+		if slices.ContainsFunc(register.Grants[n.Name], func(g registry.Grant) bool { return g.Issued+1 == n.Latest() }) {
 			list = append(list, admin.Revocation{Name: n.Name, IssuedBefore: n.Latest()})
 		}
 	}

@@ -12,15 +12,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"corvale.example/harrowgate/internal/ops/admin"
-	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/namelist"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 // spareKept sets each revocation's time so that it ends the predecessors of the
 // kept certificates and nothing else. A revocation is a name and a time, whatever
 // the role, so it fails for a name where no time does that.
-func (r Revoker) spareKept(ctx context.Context, revocations []admin.Revocation, register config.Register, paths []string) error {
+func (r Revoker) spareKept(ctx context.Context, revocations []admin.Revocation, register registry.Register, paths []string) error {
 	kept, err := r.loadKept(revocations, paths)
 	if err != nil {
 		return err
@@ -28,7 +28,7 @@ func (r Revoker) spareKept(ctx context.Context, revocations []admin.Revocation, 
 	var unrecorded []string
 	for i := range revocations {
 		each := &revocations[i]
-		grants := slices.DeleteFunc(slices.Clone(register.Grants[each.Name]), config.Grant.Expired)
+		grants := slices.DeleteFunc(slices.Clone(register.Grants[each.Name]), registry.Grant.Expired)
 		if each.IssuedBefore, err = cutBetween(kept[i], grants); err != nil {
 			// What is in the way may have been revoked already.
 			step, cancel := context.WithTimeout(ctx, r.Timeout)
@@ -37,7 +37,7 @@ func (r Revoker) spareKept(ctx context.Context, revocations []admin.Revocation, 
 			if askErr != nil {
 				return askErr
 			}
-			grants = slices.DeleteFunc(grants, func(g config.Grant) bool { return g.IsRevoked(seen.RevokedBefore) })
+			grants = slices.DeleteFunc(grants, func(g registry.Grant) bool { return g.IsRevoked(seen.RevokedBefore) })
 			if each.IssuedBefore, err = cutBetween(kept[i], grants); err != nil {
 				return err
 			}
@@ -52,7 +52,7 @@ func (r Revoker) spareKept(ctx context.Context, revocations []admin.Revocation, 
 	}
 	for i, each := range revocations {
 		for _, role := range used[each.Name] {
-			hasRole := func(g config.Grant) bool { return g.Role == role }
+			hasRole := func(g registry.Grant) bool { return g.Role == role }
 			if !slices.ContainsFunc(kept[i], hasRole) && !slices.ContainsFunc(register.Grants[each.Name], hasRole) {
 				return otherRoleError(each.Name, role)
 			}
@@ -64,37 +64,37 @@ func (r Revoker) spareKept(ctx context.Context, revocations []admin.Revocation, 
 
 // recordKept adds to the register the followers' certificates that another folder has issued since
 // this one's. Otherwise, after a restore, this folder would know only of their predecessors' end.
-func (r Revoker) recordKept(kept []config.Grant, register config.Register) {
-	kept = slices.DeleteFunc(kept, func(k config.Grant) bool {
-		return len(k.Follow) == 0 || slices.ContainsFunc(register.Grants[k.Name], func(g config.Grant) bool { return g.Issued >= k.Issued })
+func (r Revoker) recordKept(kept []registry.Grant, register registry.Register) {
+	kept = slices.DeleteFunc(kept, func(k registry.Grant) bool {
+		return len(k.Follow) == 0 || slices.ContainsFunc(register.Grants[k.Name], func(g registry.Grant) bool { return g.Issued >= k.Issued })
 	})
-	if len(kept) > 0 && r.Cluster.RegisterSize() > 0 {
-		_ = r.Cluster.Record(kept) // a folder that cannot be written does not record the revocation either
+	if len(kept) > 0 && registry.Of(r.Cluster).RegisterSize() > 0 {
+		_ = registry.Of(r.Cluster).Record(kept) // a folder that cannot be written does not record the revocation either
 	}
 }
 
 // cutBetween returns a time after every predecessor of the kept certificates, and
 // not after any of those or any certificate of another role.
-func cutBetween(kept, grants []config.Grant) (uint64, error) {
-	spared, lastToEnd := config.Grant{Issued: math.MaxUint64}, uint64(0)
+func cutBetween(kept, grants []registry.Grant) (uint64, error) {
+	spared, lastToEnd := registry.Grant{Issued: math.MaxUint64}, uint64(0)
 	for _, g := range slices.Concat(kept, grants) {
-		successor := slices.IndexFunc(kept, func(k config.Grant) bool { return k.Role == g.Role })
+		successor := slices.IndexFunc(kept, func(k registry.Grant) bool { return k.Role == g.Role })
 		if successor >= 0 && g.Issued < kept[successor].Issued {
 			lastToEnd = max(lastToEnd, g.Issued)
 		} else if g.Issued < spared.Issued {
 			spared = g
 		}
 	}
-	if lastToEnd == 0 && slices.ContainsFunc(grants, func(g config.Grant) bool { return g.Role == kept[0].Role && g.Issued > kept[0].Issued }) {
+	if lastToEnd == 0 && slices.ContainsFunc(grants, func(g registry.Grant) bool { return g.Role == kept[0].Role && g.Issued > kept[0].Issued }) {
 		return 0, fmt.Errorf("nothing was revoked: the kept certificate of %s is its oldest, and there is a newer; give --keep the new one", namelist.Quote(spared.Name))
 	}
-	isKept := slices.ContainsFunc(kept, func(k config.Grant) bool { return k.Issued == spared.Issued })
+	isKept := slices.ContainsFunc(kept, func(k registry.Grant) bool { return k.Issued == spared.Issued })
 	// With no predecessor on record, only the kept certificate's own time is sure to follow it.
 	if lastToEnd >= spared.Issued || lastToEnd == 0 && !isKept {
 		return 0, otherRoleError(spared.Name, spared.Role)
 	}
 	for i, g := range slices.Concat(kept, grants) {
-		mustStay := i < len(kept) || !slices.ContainsFunc(kept, func(k config.Grant) bool { return k.Role == g.Role })
+		mustStay := i < len(kept) || !slices.ContainsFunc(kept, func(k registry.Grant) bool { return k.Role == g.Role })
 		if mustStay && g.IsRevoked(spared.Issued) { // its issuer did not know of the spared one
 			return 0, otherRoleError(g.Name, g.Role)
 		}
@@ -108,8 +108,8 @@ func otherRoleError(name string, role pki.Role) error {
 }
 
 // loadKept returns the kept certificates of each revocation's name, one for each path.
-func (r Revoker) loadKept(revocations []admin.Revocation, paths []string) ([][]config.Grant, error) {
-	kept := make([][]config.Grant, len(revocations))
+func (r Revoker) loadKept(revocations []admin.Revocation, paths []string) ([][]registry.Grant, error) {
+	kept := make([][]registry.Grant, len(revocations))
 	for _, path := range paths {
 		info, err := os.Stat(path)
 		if err != nil {
@@ -134,12 +134,12 @@ func (r Revoker) loadKept(revocations []admin.Revocation, paths []string) ([][]c
 					return fmt.Errorf("%s belongs to another cluster", file)
 				case c.Name != each.Name:
 					return fmt.Errorf("%s is the credential of %q, not of %q", file, c.Name, each.Name)
-				case config.GrantOf(c).Expired():
+				case registry.GrantOf(c).Expired():
 					return fmt.Errorf("%s has expired, so keeping it would keep nothing", file)
-				case slices.ContainsFunc(kept[i], func(g config.Grant) bool { return g.Role == c.Role }):
+				case slices.ContainsFunc(kept[i], func(g registry.Grant) bool { return g.Role == c.Role }):
 					return fmt.Errorf("--keep gives two %s certificates of %q; give the older", c.Role, c.Name)
 				}
-				kept[i] = append(kept[i], config.GrantOf(c))
+				kept[i] = append(kept[i], registry.GrantOf(c))
 				return nil
 			})
 		}

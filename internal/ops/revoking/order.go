@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/ops/admin"
-	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/namelist"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -25,7 +25,7 @@ type Order struct {
 // Execute carries out an order, and returns its revocations and what Revoke does. It calls first
 // before it revokes the predecessors of kept certificates, for the reason that Again gives.
 func (r Revoker) Execute(ctx context.Context, o Order, first func(context.Context) error) (revocations []admin.Revocation, commit uint64, _ error) {
-	register, err := r.Cluster.Register(o.Names)
+	register, err := registry.Of(r.Cluster).Register(o.Names)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -85,7 +85,7 @@ func (r Revoker) checkLockout(revocations []admin.Revocation, keeping bool) erro
 
 // checkKnown fails for names that may be mistyped. It runs after the revocation,
 // so that one wrong name in a list of stolen devices holds up none of the others.
-func (r Revoker) checkKnown(ctx context.Context, names []string, register config.Register) error {
+func (r Revoker) checkKnown(ctx context.Context, names []string, register registry.Register) error {
 	unknown := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return IsRecorded(r.Cluster, name, register) })
 	used, err := r.rolesInUse(ctx, unknown)
 	if err != nil {

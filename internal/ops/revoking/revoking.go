@@ -14,6 +14,7 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 )
 
 // A Revoker works on one cluster, from one folder.
@@ -37,10 +38,10 @@ func (r Revoker) Revoke(ctx context.Context, list []admin.Revocation) (commit ui
 		everywhere, somewhere, refused = min(everywhere, p.done), max(somewhere, p.done), refused && p.refused
 	}
 	// A folder that cannot be written keeps them as pending, which is safe.
-	_ = r.Cluster.RecordRevocations(config.RevocationApplied, recordsOf(list[:everywhere]))
+	_ = registry.Of(r.Cluster).RecordRevocations(registry.RevocationApplied, recordsOf(list[:everywhere]))
 	switch {
 	case refused:
-		_ = r.Cluster.RecordRevocations(config.RevocationRefused, recordsOf(list[somewhere:]))
+		_ = registry.Of(r.Cluster).RecordRevocations(registry.RevocationRefused, recordsOf(list[somewhere:]))
 	case everywhere == len(list):
 	case somewhere == len(list):
 		err = fmt.Errorf("%w. It is in force in the other groups, which pass it on. Until you run \"harrowgate credential revoke --again\" it is listed as pending", err)
@@ -52,15 +53,15 @@ func (r Revoker) Revoke(ctx context.Context, list []admin.Revocation) (commit ui
 
 // Record notes in the folder that revocations have been asked for.
 func (r Revoker) Record(list ...admin.Revocation) {
-	if err := r.Cluster.RecordRevocations(config.RevocationAsked, recordsOf(list)); err != nil {
+	if err := registry.Of(r.Cluster).RecordRevocations(registry.RevocationAsked, recordsOf(list)); err != nil {
 		r.Warn(fmt.Errorf("the folder cannot record this revocation, so repeat it after any restore or salvage: %w", err))
 	}
 }
 
-func recordsOf(list []admin.Revocation) []config.Revocation {
-	records := make([]config.Revocation, len(list))
+func recordsOf(list []admin.Revocation) []registry.Revocation {
+	records := make([]registry.Revocation, len(list))
 	for i, r := range list {
-		records[i] = config.Revocation(r)
+		records[i] = registry.Revocation(r)
 	}
 	return records
 }
@@ -92,8 +93,8 @@ func (r Revoker) commit(ctx context.Context, c *admin.Client, list []admin.Revoc
 // Lacking names those whose revocation the folder has recorded, and a group lacks. It changes nothing, and names none if
 // the group has no primary.
 func (r Revoker) Lacking(ctx context.Context, c *admin.Client, overview admin.Overview) (names []string, _ error) {
-	recorded, err := r.Cluster.Revocations()
-	recorded = slices.DeleteFunc(recorded, func(n config.RevokedName) bool { return r.isOtherGroupsReplica(c.Group.Index, n.Name) })
+	recorded, err := registry.Of(r.Cluster).Revocations()
+	recorded = slices.DeleteFunc(recorded, func(n registry.RevokedName) bool { return r.isOtherGroupsReplica(c.Group.Index, n.Name) })
 	if err != nil || len(recorded) == 0 || overview.Primary == nil {
 		return nil, err
 	}
@@ -106,7 +107,7 @@ func (r Revoker) Lacking(ctx context.Context, c *admin.Client, overview admin.Ov
 	return names, err
 }
 
-func namesOf(recorded []config.RevokedName) []string {
+func namesOf(recorded []registry.RevokedName) []string {
 	names := make([]string, len(recorded))
 	for i, n := range recorded {
 		names[i] = n.Name

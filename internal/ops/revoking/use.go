@@ -6,6 +6,8 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -51,6 +53,6 @@ func (r Revoker) rolesInUse(ctx context.Context, names []string) (map[string][]p
 }
 
 // IsRecorded reports whether the cluster's folder knows of a credential with this name.
-func IsRecorded(cluster config.Cluster, name string, register config.Register) bool {
-	return len(register.Grants[name]) > 0 || slices.Contains(cluster.Members(), name)
+func IsRecorded(cluster config.Cluster, name string, register registry.Register) bool {
+	return len(register.Grants[name]) > 0 || slices.Contains(folders.Members(cluster), name)
 }

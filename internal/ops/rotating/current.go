@@ -9,6 +9,7 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -83,5 +84,5 @@ func CatchUp(cluster config.Cluster) error {
 	if err := r.renewFiles(settled); err != nil {
 		return err
 	}
-	return cluster.SaveAuthority(settled)
+	return registry.Of(cluster).SaveAuthority(settled)
 }

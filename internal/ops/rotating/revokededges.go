@@ -8,6 +8,7 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -21,7 +22,7 @@ func AnnounceRevokedEdges(ctx context.Context, cluster config.Cluster, revoked .
 	a = a.Revoking(revoked...)
 	operator, err := a.Issue(pki.Identity{Name: pki.AdminName, Role: pki.RoleAdmin})
 	if err == nil {
-		err = cluster.SaveAuthority(a)
+		err = registry.Of(cluster).SaveAuthority(a)
 	}
 	if err != nil {
 		return err

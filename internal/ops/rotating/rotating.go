@@ -17,6 +17,8 @@ import (
 
 	"corvale.example/harrowgate/internal/base/textfile"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -41,10 +43,10 @@ func Request(cluster config.Cluster, subject pkix.Name) ([]byte, error) {
 	if _, err := cluster.Authority(); err != nil {
 		return nil, err
 	}
-	key, err := cluster.RequestKey()
+	key, err := registry.Of(cluster).RequestKey()
 	if errors.Is(err, os.ErrNotExist) {
 		if key, err = pki.NewKey(); err == nil {
-			err = cluster.SaveRequestKey(key)
+			err = registry.Of(cluster).SaveRequestKey(key)
 		}
 	}
 	if err != nil {
@@ -108,17 +110,17 @@ func (r *Rotator) begin(ctx context.Context, a *pki.Authority, rotate func(*pki.
 	}
 	next, err := rotate(a)
 	if err == nil && r.KeyLost {
-		err = r.Cluster.RestartSigned()
+		err = registry.Of(r.Cluster).RestartSigned()
 	} else if err == nil {
 		err = r.spread(ctx, a)
 	}
 	if err == nil {
-		err = r.Cluster.BeginCopies(next.Newest())
+		err = registry.Of(r.Cluster).BeginCopies(next.Newest())
 	}
 	if err != nil {
 		return nil, err
 	}
-	return next, r.Cluster.SaveAuthority(next)
+	return next, registry.Of(r.Cluster).SaveAuthority(next)
 }
 
 // Install is Rotate for the certificate that a utility has made from a Request.
@@ -128,13 +130,13 @@ func (r *Rotator) Install(ctx context.Context, certs []*x509.Certificate) error 
 	if err != nil {
 		return err
 	}
-	first, complete, err := r.Cluster.Grants(config.Page{Limit: 1})
+	first, complete, err := registry.Of(r.Cluster).Grants(registry.Page{Limit: 1})
 	if err != nil {
 		return err
 	}
 	r.unused = complete && len(first) == 0 && !r.KeyLost && len(a.Outgoing()) == 1
 	own := a.Certificates()
-	key, keyErr := r.Cluster.RequestKey()
+	key, keyErr := registry.Of(r.Cluster).RequestKey()
 	if !slices.ContainsFunc(certs, own[len(own)-1].Equal) {
 		if errors.Is(keyErr, os.ErrNotExist) {
 			return errors.New(`no request awaits its certificate; begin with "harrowgate authority request"`)
@@ -142,14 +144,14 @@ func (r *Rotator) Install(ctx context.Context, certs []*x509.Certificate) error 
 			return keyErr
 		}
 		if a, err = r.begin(ctx, a, func(a *pki.Authority) (*pki.Authority, error) {
-			return a.Install(key, certs, r.Cluster.CertifiedHosts())
+			return a.Install(key, certs, folders.CertifiedHosts(r.Cluster))
 		}); err != nil {
 			return err
 		}
 		own = a.Certificates()
 	}
 	if keyErr == nil && pki.SameKey(own[len(own)-1].PublicKey, key.Public()) {
-		if err := r.Cluster.DropRequestKey(); err != nil {
+		if err := registry.Of(r.Cluster).DropRequestKey(); err != nil {
 			return err
 		}
 	}
@@ -179,7 +181,7 @@ func (r *Rotator) introduce(ctx context.Context, a *pki.Authority) error {
 }
 
 func (r *Rotator) step(ctx context.Context, a *pki.Authority) error {
-	if err := r.Cluster.SaveAuthority(a); err != nil {
+	if err := registry.Of(r.Cluster).SaveAuthority(a); err != nil {
 		return err
 	}
 	return r.spread(ctx, a)
@@ -195,7 +197,7 @@ func (r *Rotator) Retire(ctx context.Context) error {
 	case pki.Introducing:
 		return errors.New(`not every node trusts the new authority yet; run "harrowgate authority rotate" again`)
 	case pki.Renewing, pki.Retiring:
-		if err := r.Cluster.KeepVisitor(a.At(pki.Rotation{Stage: pki.Introducing})); err != nil { // in that stage the old authority signs
+		if err := folders.KeepVisitor(r.Cluster, a.At(pki.Rotation{Stage: pki.Introducing})); err != nil { // in that stage the old authority signs
 			return fmt.Errorf("nothing was retired, since the cluster that this one replaces could then not be stopped: %w", err)
 		}
 		if err := r.step(ctx, a.At(pki.Rotation{Stage: pki.Retiring})); err != nil {

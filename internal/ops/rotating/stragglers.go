@@ -13,6 +13,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/auditing"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/issuing"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/renewal"
 )
@@ -35,9 +36,9 @@ type search struct {
 	cluster  config.Cluster
 	outgoing []pki.Pin
 	fresh    pki.Pin
-	visit    func(config.Grant)
-	unused   bool                                            // the register is empty
-	take     func(context.Context, []config.Handshake) error // gets each page of an edge's uses
+	visit    func(registry.Grant)
+	unused   bool                                              // the register is empty
+	take     func(context.Context, []registry.Handshake) error // gets each page of an edge's uses
 
 	unshown, lost atomic.Bool
 
@@ -52,23 +53,23 @@ type credentialKey struct {
 
 // Stragglers visits the credentials of the old authority that are in use. Those are the register's that have
 // not moved, and any of which a copy has stayed behind, by the signer's record or by the edges' word.
-func Stragglers(ctx context.Context, cluster config.Cluster, visit func(config.Grant)) (doubts Doubts, _ error) {
+func Stragglers(ctx context.Context, cluster config.Cluster, visit func(registry.Grant)) (doubts Doubts, _ error) {
 	a, err := cluster.Authority()
 	if err != nil || len(a.Certificates()) == 1 {
 		return doubts, err
 	}
-	some, complete, err := cluster.Grants(config.Page{Limit: 1})
+	some, complete, err := registry.Of(cluster).Grants(registry.Page{Limit: 1})
 	if err != nil {
 		return doubts, err
 	}
 	doubts.Incomplete = !complete
 	s := &search{cluster: cluster, outgoing: a.Outgoing(), fresh: a.Newest(), visit: visit, unused: len(some) == 0, found: map[credentialKey]bool{}}
 	s.take = s.addUses
-	recorded, err := cluster.HasAllCopies(a)
+	recorded, err := registry.Of(cluster).HasAllCopies(a)
 	if err != nil {
 		return doubts, err
 	}
-	isOld := func(g config.Grant) bool {
+	isOld := func(g registry.Grant) bool {
 		doubts.Unrecorded = doubts.Unrecorded || !recorded && g.Seen != nil && g.Seen.Authority == s.fresh
 		return s.isOld(g)
 	}
@@ -82,7 +83,7 @@ func Stragglers(ctx context.Context, cluster config.Cluster, visit func(config.G
 	// The edges come first, since what one has forgotten by now it has given to the signer.
 	doubts.Unasked = s.askEdges(ctx, operator)
 	doubts.Unshown, doubts.Lost = s.unshown.Load(), s.lost.Load()
-	if err := cluster.RecordedBehind(s.fresh, func(behind []renewal.Client) error { return s.addClients(ctx, behind) }); err != nil {
+	if err := registry.Of(cluster).RecordedBehind(s.fresh, func(behind []renewal.Client) error { return s.addClients(ctx, behind) }); err != nil {
 		return doubts, err
 	}
 	first := admin.NewClient(cluster, operator)
@@ -99,12 +100,12 @@ func Stragglers(ctx context.Context, cluster config.Cluster, visit func(config.G
 	return doubts, err
 }
 
-func (s *search) isOld(g config.Grant) bool {
+func (s *search) isOld(g registry.Grant) bool {
 	onlyFresh := g.IsEnrolment() && g.Unrecorded.IsZero() && len(g.Signed) == 1 && g.Signed[s.fresh] != 0
 	return g.Authority != s.fresh && !onlyFresh && (g.Seen == nil || g.Seen.Authority != s.fresh)
 }
 
-func (s *search) add(g config.Grant) {
+func (s *search) add(g registry.Grant) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if key := (credentialKey{g.Name, g.Issued}); !s.found[key] {
@@ -114,15 +115,15 @@ func (s *search) add(g config.Grant) {
 }
 
 func (s *search) addClients(ctx context.Context, behind []renewal.Client) error {
-	grants := make([]config.Grant, len(behind))
+	grants := make([]registry.Grant, len(behind))
 	for i, c := range behind {
-		grants[i] = config.Grant{Name: c.Name, Role: c.Role, Issued: c.Issued, Seen: &config.Sighting{Expires: c.Expires, Authority: s.outgoing[0]}}
+		grants[i] = registry.Grant{Name: c.Name, Role: c.Role, Issued: c.Issued, Seen: &registry.Sighting{Expires: c.Expires, Authority: s.outgoing[0]}}
 	}
 	return issuing.EachUnrevoked(ctx, s.cluster, grants, s.add)
 }
 
-func (s *search) addUses(ctx context.Context, uses []config.Handshake) error {
-	behind, err := s.cluster.StayedBehind(s.fresh, uses)
+func (s *search) addUses(ctx context.Context, uses []registry.Handshake) error {
+	behind, err := registry.Of(s.cluster).StayedBehind(s.fresh, uses)
 	if err != nil {
 		return err
 	}
@@ -141,14 +142,14 @@ func KeepHandshakes(ctx context.Context, cluster config.Cluster, edge int) error
 	if err != nil {
 		return err
 	}
-	s := &search{outgoing: a.Outgoing(), take: func(_ context.Context, uses []config.Handshake) error {
-		var made []config.Handshake
+	s := &search{outgoing: a.Outgoing(), take: func(_ context.Context, uses []registry.Handshake) error {
+		var made []registry.Handshake
 		for _, use := range uses {
 			if !use.Open { // which may be from before the rotation
-				made = append(made, config.Handshake{Client: use.Client, First: use.Last, Last: use.Last, IsOld: true})
+				made = append(made, registry.Handshake{Client: use.Client, First: use.Last, Last: use.Last, IsOld: true})
 			}
 		}
-		return cluster.RecordHandshakes(a.Newest(), made)
+		return registry.Of(cluster).RecordHandshakes(a.Newest(), made)
 	}}
 	return s.askEdge(ctx, admin.NewNode(operator, pki.RoleEdge, cluster.HTTPSAddresses()[place]))
 }
@@ -191,9 +192,9 @@ func (s *search) askAbout(ctx context.Context, edge admin.Node, authority pki.Pi
 		if err != nil || len(page.Uses) == 0 {
 			return err
 		}
-		uses := make([]config.Handshake, len(page.Uses))
+		uses := make([]registry.Handshake, len(page.Uses))
 		for i, use := range page.Uses {
-			uses[i] = config.Handshake{Client: use.Client, Open: use.Open, Last: asked.Add(-use.Age).UnixMilli()}
+			uses[i] = registry.Handshake{Client: use.Client, Open: use.Open, Last: asked.Add(-use.Age).UnixMilli()}
 		}
 		err = s.take(ctx, uses)
 		last := page.Uses[len(page.Uses)-1].Name

@@ -8,6 +8,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/blocklist"
 )
@@ -84,7 +85,7 @@ func (s source) writeBlocklists(successor config.Cluster, report *Report) error 
 	for _, facts := range s.backedUp {
 		known = append(known, facts.Revoked...)
 	}
-	recorded, err := successor.Revocations()
+	recorded, err := registry.Of(successor).Revocations()
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,8 @@ import (
 	"corvale.example/harrowgate/internal/backup"
 	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -25,7 +27,7 @@ type kin struct {
 	real       []config.Cluster // those that have replaced their parents, oldest first
 	rehearsals []config.Cluster
 	unread     []string // the folders that are wanted, and cannot be read
-	salvages   []config.Salvage
+	salvages   []registry.Salvage
 	rehearsed  map[config.ID]bool
 	// undeclared are those of real that version 0.5.0 or earlier made on their parents' addresses, without replacing them.
 	// Those versions promised that the next salvage takes over from any such cluster, so it may have served in earnest.
@@ -41,7 +43,7 @@ func findKin(old config.Cluster, dir string, id config.ID, replace bool) (k kin,
 	k.rehearsed, k.undeclared = map[config.ID]bool{}, map[config.ID]bool{}
 	visited := map[config.ID]bool{old.ID: true, id: true}
 	for next, direct := []config.Cluster{old}, true; len(next) > 0; next, direct = next[1:], false {
-		salvages, err := next[0].Salvages()
+		salvages, err := registry.Of(next[0]).Salvages()
 		if err != nil {
 			return k, err
 		}
@@ -52,11 +54,11 @@ func findKin(old config.Cluster, dir string, id config.ID, replace bool) (k kin,
 			c, err := config.LoadCluster(s.Folder)
 			var replaced [][16]byte
 			if err == nil {
-				replaced, err = c.Replaces()
+				replaced, err = folders.Replaces(c)
 			}
 			switch {
 			case err != nil || c.AuthorityID() != old.AuthorityID():
-				if (s.Successor != nil || !replace) && s.Folder != dir && !config.IsDraft(s.Folder) {
+				if (s.Successor != nil || !replace) && s.Folder != dir && !folders.IsDraft(s.Folder) {
 					k.unread = append(k.unread, s.Folder)
 				}
 			case visited[c.ID]:
@@ -79,8 +81,8 @@ const backupPatience = 10 * time.Second
 func (k *kin) readBackups(ctx context.Context, old config.Cluster, keys []age.Identity) {
 	k.backedUp = map[config.ID][]backup.Facts{}
 	for _, c := range k.real {
-		for _, url := range c.Backups() { // oldest first, so the newest counts
-			if slices.Contains(old.Backups(), url) {
+		for _, url := range registry.Of(c).Backups() { // oldest first, so the newest counts
+			if slices.Contains(registry.Of(old).Backups(), url) {
 				continue
 			}
 			if facts, err := factsIn(ctx, url, c.ID, keys); err == nil && facts != nil {
@@ -108,8 +110,8 @@ func factsIn(ctx context.Context, url string, cluster config.ID, keys []age.Iden
 
 // add takes a record, and reports whether it is new. One from another folder than the old
 // cluster's says what it shares with that folder's cluster, which may itself share less with this one.
-func (k *kin) add(s config.Salvage, direct bool) bool {
-	if slices.ContainsFunc(k.salvages, func(known config.Salvage) bool { return known.Group == s.Group && known.First == s.First }) {
+func (k *kin) add(s registry.Salvage, direct bool) bool {
+	if slices.ContainsFunc(k.salvages, func(known registry.Salvage) bool { return known.Group == s.Group && known.First == s.First }) {
 		return false
 	}
 	if !direct {
@@ -123,15 +125,15 @@ func (k *kin) add(s config.Salvage, direct bool) bool {
 }
 
 // indirect returns a record that claims to share no more than any known history of its group does.
-func (k *kin) indirect(s config.Salvage) config.Salvage {
+func (k *kin) indirect(s registry.Salvage) registry.Salvage {
 	for _, known := range k.salvagesOf(s.Group) {
 		s.Shared = min(s.Shared, known.Shared)
 	}
 	return s
 }
 
-func (k *kin) salvagesOf(group int) []config.Salvage {
-	return slices.DeleteFunc(slices.Clone(k.salvages), func(s config.Salvage) bool { return s.Group != group })
+func (k *kin) salvagesOf(group int) []registry.Salvage {
+	return slices.DeleteFunc(slices.Clone(k.salvages), func(s registry.Salvage) bool { return s.Group != group })
 }
 
 // highest returns the number at which the furthest of a group's histories began. A rehearsal's does not count.
@@ -146,13 +148,13 @@ func (k *kin) highest(group int) (first wire.Commit) {
 
 // revokedInRehearsals returns the names that only a rehearsal's folder has revoked.
 func (k *kin) revokedInRehearsals(successor config.Cluster) (names []string) {
-	has, _ := successor.Revocations() // the salvage has read them before
+	has, _ := registry.Of(successor).Revocations() // the salvage has read them before
 	latest := map[string]uint64{}
 	for _, r := range has {
 		latest[r.Name] = r.Latest()
 	}
 	for _, c := range k.rehearsals {
-		theirs, _ := c.Revocations() // nothing in a rehearsal's folder may stop a real salvage
+		theirs, _ := registry.Of(c).Revocations() // nothing in a rehearsal's folder may stop a real salvage
 		for _, r := range theirs {
 			if r.Latest() > latest[r.Name] {
 				latest[r.Name], names = math.MaxUint64, append(names, r.Name)
@@ -164,33 +166,33 @@ func (k *kin) revokedInRehearsals(successor config.Cluster) (names []string) {
 
 // inheritRevocations records in a successor's folder the revocations of another folder that it lacks.
 func inheritRevocations(successor, from config.Cluster) error {
-	has, hasErr := successor.Revocations()
-	theirs, err := from.Revocations()
+	has, hasErr := registry.Of(successor).Revocations()
+	theirs, err := registry.Of(from).Revocations()
 	if err := errors.Join(hasErr, err); err != nil {
 		return err
 	}
-	known := map[string]config.RevokedName{}
+	known := map[string]registry.RevokedName{}
 	for _, r := range has {
 		known[r.Name] = r
 	}
-	var asked, applied []config.Revocation
+	var asked, applied []registry.Revocation
 	for _, r := range theirs {
 		if r.Applied > known[r.Name].Applied {
-			applied = append(applied, config.Revocation{Name: r.Name, IssuedBefore: r.Applied})
+			applied = append(applied, registry.Revocation{Name: r.Name, IssuedBefore: r.Applied})
 		}
 		for _, t := range r.Pending {
 			if t > known[r.Name].Latest() {
-				asked = append(asked, config.Revocation{Name: r.Name, IssuedBefore: t})
+				asked = append(asked, registry.Revocation{Name: r.Name, IssuedBefore: t})
 			}
 		}
 	}
-	return errors.Join(successor.RecordRevocations(config.RevocationAsked, append(asked, applied...)), successor.RecordRevocations(config.RevocationApplied, applied))
+	return errors.Join(registry.Of(successor).RecordRevocations(registry.RevocationAsked, append(asked, applied...)), registry.Of(successor).RecordRevocations(registry.RevocationApplied, applied))
 }
 
 // inheritGrants records in a successor's register the certificates of another that are newer than its own of their names.
 func inheritGrants(successor, from config.Cluster) error {
-	has, _, hasErr := successor.Grants(config.Page{})
-	theirs, _, err := from.Grants(config.Page{})
+	has, _, hasErr := registry.Of(successor).Grants(registry.Page{})
+	theirs, _, err := registry.Of(from).Grants(registry.Page{})
 	if err := errors.Join(hasErr, err); err != nil {
 		return err
 	}
@@ -198,11 +200,11 @@ func inheritGrants(successor, from config.Cluster) error {
 	for _, g := range has {
 		latest[g.Name] = max(latest[g.Name], g.Issued)
 	}
-	var newer []config.Grant
+	var newer []registry.Grant
 	for _, g := range theirs {
 		if g.Issued > latest[g.Name] {
 			newer = append(newer, g)
 		}
 	}
-	return successor.Record(newer)
+	return registry.Of(successor).Record(newer)
 }

@@ -7,6 +7,7 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/directory"
@@ -25,15 +26,15 @@ type Seam struct {
 	Replicas    int        // which are so many
 	Random      func() uint64
 	Now         time.Time
-	Revocations []config.RevokedName // which the survivor may lack
-	Earlier     []config.Salvage     // of the same group, whose histories readers may have seen
-	Follow      [][]byte             // the commands that tell of the register's followers, whose holds the survivor may lack
-	Names       []broker.Name        // that the other groups have now, if any could say
-	Remembered  past.Names           // the past.Merge of all that was kept beside the group's logs
-	Seen        wire.Commit          // the highest number that another history of the group is known to have reached
-	Facts       []directory.Fact     // of the directory, which its replicas kept likewise
-	Map         *wire.Map            // of the new cluster, whose splits the survivor may lack
-	Edges       []int                // if not nil, the ids of the new cluster's edges. Any others are removed.
+	Revocations []registry.RevokedName // which the survivor may lack
+	Earlier     []registry.Salvage     // of the same group, whose histories readers may have seen
+	Follow      [][]byte               // the commands that tell of the register's followers, whose holds the survivor may lack
+	Names       []broker.Name          // that the other groups have now, if any could say
+	Remembered  past.Names             // the past.Merge of all that was kept beside the group's logs
+	Seen        wire.Commit            // the highest number that another history of the group is known to have reached
+	Facts       []directory.Fact       // of the directory, which its replicas kept likewise
+	Map         *wire.Map              // of the new cluster, whose splits the survivor may lack
+	Edges       []int                  // if not nil, the ids of the new cluster's edges. Any others are removed.
 
 	shared  wire.Commit
 	lacking []broker.Name
@@ -69,11 +70,11 @@ func (s Seam) clock(head vsr.Header, lead time.Duration) uint64 {
 }
 
 // due returns the revocations that the seam's date lets it commit, and the names that have a later one.
-func (s Seam) due(head vsr.Header, lead time.Duration) (due []config.Revocation, later []string) {
+func (s Seam) due(head vsr.Header, lead time.Duration) (due []registry.Revocation, later []string) {
 	limit := uint64(time.UnixMilli(int64(s.clock(head, lead))).Add(broker.RevocationLead - lead).UnixNano())
 	for _, r := range s.Revocations {
 		if t := r.Due(limit); t != 0 && t <= limit {
-			due = append(due, config.Revocation{Name: r.Name, IssuedBefore: t})
+			due = append(due, registry.Revocation{Name: r.Name, IssuedBefore: t})
 		}
 		if r.Latest() > max(limit, r.Applied) {
 			later = append(later, r.Name)
@@ -115,7 +116,7 @@ func following(head vsr.Header, skipped wire.Commit, numbers int, buf []byte) vs
 
 // entries returns those that follow the survivor's last. The first skips so many commit numbers,
 // and begins the history. A successor is at least in format 5, and in the one that its names and its map need.
-func (s Seam) entries(head vsr.Header, skip wire.Commit, lead time.Duration, revocations []config.Revocation) []vsr.Entry {
+func (s Seam) entries(head vsr.Header, skip wire.Commit, lead time.Duration, revocations []registry.Revocation) []vsr.Entry {
 	var entries []vsr.Entry
 	head.View = max(head.View, cmp.Or(s.enters, s.Lineup).FirstView())
 	head.Format = max(head.Format, uint8(s.Map.Format()))

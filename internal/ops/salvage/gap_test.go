@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -21,7 +21,7 @@ func TestSeamCommitsRevocationsWhateverTheSurvivorsLead(t *testing.T) {
 		}, broker.AppendLead(make([]byte, vsr.HeaderSize), lead))
 		state.Apply(head, nil)
 		revoked := uint64(backup.Add(time.Hour).UnixNano())
-		seam := Seam{Now: backup.Add(2 * time.Hour), Revocations: []config.RevokedName{{Name: "thief", Pending: []uint64{revoked}}}}
+		seam := Seam{Now: backup.Add(2 * time.Hour), Revocations: []registry.RevokedName{{Name: "thief", Pending: []uint64{revoked}}}}
 		due, later := seam.due(head.Header, state.Lead())
 		err := checkRevoked(state, seam.entries(head.Header, 1000, state.Lead(), due), due)
 		if got := state.RevokedBefore(wire.KeyOf("thief"), seam.Now); err != nil || got != revoked || len(later) > 0 || state.Lead() != lead {
@@ -33,7 +33,7 @@ func TestSeamCommitsRevocationsWhateverTheSurvivorsLead(t *testing.T) {
 // Between the revocation of a rotated certificate and word of the new one, a gateway's commands would be released.
 func TestSeamTellsOfNewCertificatesBeforeItRevokesOldOnes(t *testing.T) {
 	follow := broker.AppendFollow(nil, 0, broker.RegisterMark{}, []broker.Follower{{Name: "valve", Issued: 2, Prefixes: []string{"commands/"}}})
-	entries := Seam{Follow: [][]byte{follow}}.entries(vsr.Header{}, 1000, 0, []config.Revocation{{Name: "valve", IssuedBefore: 2}})
+	entries := Seam{Follow: [][]byte{follow}}.entries(vsr.Header{}, 1000, 0, []registry.Revocation{{Name: "valve", IssuedBefore: 2}})
 	find := func(command []byte) int {
 		return slices.IndexFunc(entries, func(e vsr.Entry) bool { return bytes.Contains(e.Body(), command) })
 	}

@@ -9,6 +9,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/auditing"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -25,24 +26,24 @@ func namesOf(state *broker.Broker) (names []broker.Name) {
 }
 
 // followers puts in a seam those of a folder's register after a mark, and of its earlier successors'. It reports what it could not read.
-func followers(old config.Cluster, earlier []config.Cluster, told config.RegisterMark, seam *Seam) (unheld, unread []string, err error) {
+func followers(old config.Cluster, earlier []config.Cluster, told registry.RegisterMark, seam *Seam) (unheld, unread []string, err error) {
 	for _, c := range earlier {
-		err := c.Followers(config.RegisterMark{}, func(_ uint64, _ config.RegisterMark, grants []config.Grant) error {
-			return seam.follow(0, config.RegisterMark{}, grants) // its marks are of no use with the successor's register
+		err := registry.Of(c).Followers(registry.RegisterMark{}, func(_ uint64, _ registry.RegisterMark, grants []registry.Grant) error {
+			return seam.follow(0, registry.RegisterMark{}, grants) // its marks are of no use with the successor's register
 		})
 		if err != nil {
 			unread = append(unread, c.Dir)
 		}
 	}
-	err = old.Followers(told, seam.follow)
-	if damaged, ok := errors.AsType[*config.DamagedFollowersError](err); ok {
+	err = registry.Of(old).Followers(told, seam.follow)
+	if damaged, ok := errors.AsType[*registry.DamagedFollowersError](err); ok {
 		return damaged.Names, unread, nil
 	}
 	return nil, unread, err
 }
 
 // follow adds the command that tells of a piece of a register.
-func (s *Seam) follow(from uint64, to config.RegisterMark, grants []config.Grant) error {
+func (s *Seam) follow(from uint64, to registry.RegisterMark, grants []registry.Grant) error {
 	followers := make([]broker.Follower, len(grants))
 	for i, g := range grants {
 		followers[i] = broker.Follower{Name: g.Name, Issued: g.Issued, Prefixes: g.Follow}

@@ -17,6 +17,7 @@ import (
 	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica"
 	"corvale.example/harrowgate/internal/replica/broker"
@@ -157,7 +158,9 @@ func (r *Rebuild) Head() vsr.Header { return r.found.Head }
 func (r *Rebuild) Forks() (*wire.Map, int) { return r.state.Splits().Map, int(r.state.Lineups().Given) }
 
 // Told returns how much of the register the log has.
-func (r *Rebuild) Told() config.RegisterMark { return config.RegisterMark(r.state.Stats().Register) }
+func (r *Rebuild) Told() registry.RegisterMark {
+	return registry.RegisterMark(r.state.Stats().Register)
+}
 
 // Advance adds the entries of a plan that the folder lacks, but none after an op.
 func (r *Rebuild) Advance(ctx context.Context, from *backup.Archive, plan catalog.Plan, last vsr.Op) error {

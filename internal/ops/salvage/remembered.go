@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/directory"
@@ -79,11 +80,11 @@ func (s source) remembered(group int) (m memory) {
 }
 
 // earlierSuccessors returns those whose names and limits count. Every group has all of those, so the first is asked.
-func (s source) earlierSuccessors() (earlier []config.EarlierSuccessor) {
+func (s source) earlierSuccessors() (earlier []folders.EarlierSuccessor) {
 	lacking := s.remembered(0).lacking
 	for _, c := range s.kin.real {
 		if !s.kin.undeclared[c.ID] {
-			earlier = append(earlier, config.EarlierSuccessor{Folder: c.Dir, Histories: c.Histories(), NamesUnknown: slices.Contains(lacking, c.ID)})
+			earlier = append(earlier, folders.EarlierSuccessor{Folder: c.Dir, Histories: c.Histories(), NamesUnknown: slices.Contains(lacking, c.ID)})
 		}
 	}
 	return earlier

@@ -12,6 +12,8 @@ import (
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/datadir"
+	"corvale.example/harrowgate/internal/ops/folders"
+	"corvale.example/harrowgate/internal/ops/registry"
 )
 
 // A Restore makes a successor of a cluster from its backup.
@@ -53,7 +55,7 @@ func (r Restore) Run(ctx context.Context, until time.Time, replace bool) (config
 		return shape, nil, err
 	}
 	groups := make([]Restored, len(plans))
-	successor, err := shape.CreateSuccessor(r.Dir, from.newestAuthority(), func(c config.Cluster) error {
+	successor, err := folders.CreateSuccessor(shape, r.Dir, from.newestAuthority(), func(c config.Cluster) error {
 		err := from.furnish(c)
 		for group := 0; group < len(plans) && err == nil; group++ {
 			groups[group], err = from.restore(ctx, r.From, c, group, plans[group])
@@ -61,7 +63,7 @@ func (r Restore) Run(ctx context.Context, until time.Time, replace bool) (config
 		return err
 	}, func(c config.Cluster) error {
 		from.record(c, reportsOf(groups)...)
-		return c.NoteBackup(r.From.Store.String())
+		return registry.Of(c).NoteBackup(r.From.Store.String())
 	})
 	return successor, groups, err
 }
@@ -175,8 +177,8 @@ func (r Restore) Standby(ctx context.Context, fill func(config.Cluster) error) (
 		return shape, err
 	}
 	from.kin.rehearsals = nil // it may be promoted in earnest
-	return shape.WithEdgesApart().CreateSuccessor(r.Dir, from.newestAuthority(), func(c config.Cluster) error { return errors.Join(from.furnish(c), fill(c)) }, func(c config.Cluster) error {
-		return c.NoteBackup(r.From.Store.String())
+	return folders.CreateSuccessor(shape.WithEdgesApart(), r.Dir, from.newestAuthority(), func(c config.Cluster) error { return errors.Join(from.furnish(c), fill(c)) }, func(c config.Cluster) error {
+		return registry.Of(c).NoteBackup(r.From.Store.String())
 	})
 }
 
@@ -192,10 +194,10 @@ func Promote(ctx context.Context, old, successor config.Cluster, facts []backup.
 	from.seen.Join(seen)
 	from.kin.readBackups(ctx, old, nil)
 	if err == nil {
-		err = errors.Join(old.Endow(successor), os.RemoveAll(successor.StatementPath())) // of a try that was given up
+		err = errors.Join(folders.Endow(old, successor), os.RemoveAll(folders.StatementPath(successor))) // of a try that was given up
 	}
 	if err == nil {
-		err = from.newestAuthority().CopyAuthority(successor)
+		err = folders.CopyAuthority(from.newestAuthority(), successor)
 	}
 	if err == nil {
 		err = from.bequeath(successor)
@@ -210,13 +212,13 @@ func (p Promotion) Inherit(from config.Cluster) error { return inheritGrants(p.s
 // Join adds what other copies of the old folder have recorded, since any of them may be the newest in some file.
 func (p Promotion) Join(others []config.Cluster) (err error) {
 	for _, other := range others {
-		err = errors.Join(err, inheritRevocations(p.successor, other), inheritGrants(p.successor, other), p.successor.InheritSignerFiles(other))
+		err = errors.Join(err, inheritRevocations(p.successor, other), inheritGrants(p.successor, other), registry.Of(p.successor).InheritSignerFiles(registry.Of(other)))
 	}
-	return errors.Join(err, p.successor.DropDeletedFactories(append([]config.Cluster{p.from.old}, others...)))
+	return errors.Join(err, registry.Of(p.successor).DropDeletedFactories(registry.OfEach(append([]config.Cluster{p.from.old}, others...))))
 }
 
 // Seam returns that of a group, but for its Parent. The report has what could not be read.
-func (p Promotion) Seam(group int, told config.RegisterMark) (Seam, Report, error) {
+func (p Promotion) Seam(group int, told registry.RegisterMark) (Seam, Report, error) {
 	return p.from.seam(p.successor, p.successor, group, told)
 }
 

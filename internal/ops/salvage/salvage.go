@@ -23,6 +23,8 @@ import (
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/datadir"
 	"corvale.example/harrowgate/internal/ops/edges"
+	"corvale.example/harrowgate/internal/ops/folders"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/cursor"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
@@ -89,10 +91,10 @@ type Report struct {
 type Survivor struct {
 	Place     int // of the replica, among all the cluster's
 	Data      string
-	Seen      wire.Commit    // the highest number of its group that any of them knows
-	Listeners config.Running // where they listen
-	Leave     func(Trace)    // as in Restore
-	Revoked   Replacement    // likewise
+	Seen      wire.Commit     // the highest number of its group that any of them knows
+	Listeners folders.Running // where they listen
+	Leave     func(Trace)     // as in Restore
+	Revoked   Replacement     // likewise
 }
 
 // Run makes a successor of old in dir, from a survivor, which it only reads. The same replica of the successor gets the log.
@@ -122,11 +124,11 @@ func Run(old config.Cluster, survivor Survivor, dir string, replace bool) (succe
 	}
 	last := func(c config.Cluster) error {
 		from.record(c, &report)
-		return c.Adopt(survivor.Listeners)
+		return folders.Adopt(&c, survivor.Listeners)
 	}
-	successor, err = from.known().CreateSuccessor(dir, from.newestAuthority(), fill, last)
+	successor, err = folders.CreateSuccessor(from.known(), dir, from.newestAuthority(), fill, last)
 	if lineup, later := errors.AsType[laterLineupError](err); later {
-		successor, err = from.known().Renumbered(0, int(lineup)+1).CreateSuccessor(dir, from.newestAuthority(), fill, last)
+		successor, err = folders.CreateSuccessor(from.known().Renumbered(0, int(lineup)+1), dir, from.newestAuthority(), fill, last)
 	}
 	return successor, report, err
 }
@@ -155,16 +157,16 @@ func (s source) known() config.Cluster {
 func (s source) furnish(successor config.Cluster) error {
 	err := s.bequeath(successor)
 	for place := range successor.Edges {
-		err = errors.Join(err, successor.TellOfParent(place))
+		err = errors.Join(err, folders.TellOfParent(successor, place))
 	}
 	return err
 }
 
 // bequeath gives a successor's folder the revocations and the edges' addresses of the old folders, and the statement if it is to replace their clusters.
 func (s source) bequeath(successor config.Cluster) error {
-	err := errors.Join(s.old.CopyRevocations(successor), s.old.BequeathVisitors(successor), successor.NoteEarlierSuccessors(s.earlierSuccessors()))
+	err := errors.Join(registry.Of(s.old).CopyRevocations(registry.Of(successor)), folders.BequeathVisitors(s.old, successor), folders.NoteEarlierSuccessors(successor, s.earlierSuccessors()))
 	for _, c := range append([]config.Cluster{s.known()}, s.kin.real...) {
-		err = errors.Join(err, successor.NoteParentEdges(c.EdgesEver()))
+		err = errors.Join(err, folders.NoteParentEdges(successor, folders.EdgesEver(c)))
 	}
 	for _, e := range s.earlier() {
 		err = errors.Join(err, inheritRevocations(successor, e))
@@ -179,7 +181,7 @@ func (s source) bequeath(successor config.Cluster) error {
 func (s source) record(successor config.Cluster, reports ...*Report) {
 	first, place := reports[0], cursor.Cursor{Cluster: new([16]byte(successor.ID))}
 	for _, e := range s.earlier() {
-		if errors.Join(inheritGrants(successor, e), successor.InheritSignerFiles(e)) != nil {
+		if errors.Join(inheritGrants(successor, e), registry.Of(successor).InheritSignerFiles(registry.Of(e))) != nil {
 			first.Unread = append(first.Unread, e.Dir)
 		}
 	}
@@ -189,7 +191,7 @@ func (s source) record(successor config.Cluster, reports ...*Report) {
 	trace := Trace{}
 	for group, report := range reports {
 		trace[group] = wire.Commit(report.Began)
-		record := config.Salvage{Group: group, First: report.Began, Shared: report.Through, Cluster: &successor.ID}
+		record := registry.Salvage{Group: group, First: report.Began, Shared: report.Through, Cluster: &successor.ID}
 		if group == 0 {
 			if record.Folder = folder; s.replace {
 				record.Successor = &successor.ID
@@ -213,10 +215,10 @@ func (s source) leaveTrace(t Trace) {
 }
 
 // note adds a record to the folders of all the clusters that the successor replaces, since the next salvage may begin from any.
-func (s source) note(record config.Salvage) error {
-	err := s.old.RecordSalvage(record)
+func (s source) note(record registry.Salvage) error {
+	err := registry.Of(s.old).RecordSalvage(record)
 	for i := 0; i < len(s.kin.real) && s.replace; i++ {
-		err = errors.Join(err, s.kin.real[i].RecordSalvage(s.kin.indirect(record)))
+		err = errors.Join(err, registry.Of(s.kin.real[i]).RecordSalvage(s.kin.indirect(record)))
 	}
 	return err
 }
@@ -227,7 +229,7 @@ func (s source) stateReplacement(successor config.Cluster) error {
 	if err != nil {
 		return err
 	}
-	replaced, err := s.old.Replaces()
+	replaced, err := folders.Replaces(s.old)
 	if err != nil {
 		return err
 	}
@@ -236,10 +238,10 @@ func (s source) stateReplacement(successor config.Cluster) error {
 			replaced = append(replaced, *id)
 		}
 	}
-	if err := successor.State(authority, append(replaced, s.old.ID)); err != nil || s.newestAuthority().ID == s.old.ID {
+	if err := folders.State(successor, authority, append(replaced, s.old.ID)); err != nil || s.newestAuthority().ID == s.old.ID {
 		return err
 	}
-	return successor.IssueOlderVisitors(authority)
+	return folders.IssueOlderVisitors(successor, authority)
 }
 
 // RunGroup is Run for one of several groups, which gets a new history and new folders within the cluster's own.
@@ -266,20 +268,20 @@ func RunGroup(c *config.Cluster, survivor Survivor, names []broker.Name, current
 		if report, err = from.fill(next, *c, withNames); err != nil {
 			return err
 		}
-		if err := c.RecordSalvage(config.Salvage{Group: group.Index, First: report.Began, Shared: report.Through}); err != nil {
+		if err := registry.Of(*c).RecordSalvage(registry.Salvage{Group: group.Index, First: report.Began, Shared: report.Through}); err != nil {
 			return err
 		}
 		from.leaveTrace(Trace{group.Index: wire.Commit(report.Began)})
 		salvaged, _ := c.Seat(from.place)
 		return errors.Join(from.writeBlocklists(*c, &report), report.writeWills(*c, salvaged.Index)) // the replicas keep their folders
 	}
-	err = c.RemakeGroup(group.Index, fill)
+	err = folders.RemakeGroup(c, group.Index, fill)
 	if lineup, later := errors.AsType[laterLineupError](err); later {
 		*c = c.Renumbered(group.Index, int(lineup)+1)
-		err = c.RemakeGroup(group.Index, fill)
+		err = folders.RemakeGroup(c, group.Index, fill)
 	}
 	if report.NamesUnknown = !current; err == nil {
-		err = c.Adopt(survivor.Listeners)
+		err = folders.Adopt(c, survivor.Listeners)
 	}
 	return report, err
 }
@@ -308,7 +310,7 @@ func (s source) fill(successor, recorder config.Cluster, amend func(*Seam)) (rep
 	}
 	defer lock.Close()
 	group, _ := old.Seat(place)
-	seam, found, err := s.seam(successor, recorder, group.Index, config.RegisterMark{})
+	seam, found, err := s.seam(successor, recorder, group.Index, registry.RegisterMark{})
 	if err != nil {
 		return report, err
 	}
@@ -330,12 +332,12 @@ func (s source) fill(successor, recorder config.Cluster, amend func(*Seam)) (rep
 }
 
 // seam returns that of one group, whose log is known to have the register through a mark. Its report has what could not be read.
-func (s source) seam(successor, recorder config.Cluster, group int, told config.RegisterMark) (seam Seam, found Report, err error) {
+func (s source) seam(successor, recorder config.Cluster, group int, told registry.RegisterMark) (seam Seam, found Report, err error) {
 	seam = Seam{
 		ID: successor.History(group), Group: group, Lineup: vsr.Lineup(successor.Lineup(group).Number), Replicas: successor.SizeOf(group),
 		Facts: s.rememberedFacts(), Map: successor.Map(), Random: rand.Uint64, Now: time.Now(),
 	}
-	if seam.Revocations, err = recorder.Revocations(); err != nil {
+	if seam.Revocations, err = registry.Of(recorder).Revocations(); err != nil {
 		return seam, found, err
 	}
 	remembered := s.remembered(group)

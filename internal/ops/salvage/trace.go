@@ -14,6 +14,7 @@ import (
 	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/base/userstate"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica"
 	"corvale.example/harrowgate/internal/replica/past"
@@ -77,7 +78,7 @@ func WitnessesOf(old config.Cluster, survivor Survivor, stores ...string) Witnes
 	if beside := filepath.Join(survivor.Data, ".."); survivor.Data != "" && isReplicaFolder(beside) {
 		w.folders = append(w.folders, beside)
 	}
-	noted := old.Backups()
+	noted := registry.Of(old).Backups()
 	for _, f := range (source{old: old, place: survivor.Place, data: survivor.Data}).rememberedFacts() {
 		if _, isBackup := replica.BackupFacts.Name(f.Key); isBackup && f.Value != "" {
 			noted = append(noted, f.Value)

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/ops/admin"
-	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica"
 	"corvale.example/harrowgate/internal/replica/broker"
@@ -211,7 +211,7 @@ type laterLineupError vsr.Lineup
 func (e laterLineupError) Error() string { return fmt.Sprintf("the data is of lineup %d", uint16(e)) }
 
 // checkRevoked applies the seam, and fails unless it has put each of these revocations in force.
-func checkRevoked(state *broker.Broker, seam []vsr.Entry, revocations []config.Revocation) error {
+func checkRevoked(state *broker.Broker, seam []vsr.Entry, revocations []registry.Revocation) error {
 	for _, e := range seam {
 		state.Apply(e, nil)
 	}

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/renewal"
 )
@@ -18,7 +18,7 @@ var errOutdated = errors.New("this folder has missed a rotation of the authority
 // A decision is a job on its way to an outcome.
 type decision struct {
 	claim
-	grant      config.Grant
+	grant      registry.Grant
 	credential *pki.Credential
 	refusal    error
 }
@@ -107,7 +107,7 @@ func (s *signer) decide(jobs []renewal.Job) ([]decision, error) {
 	if err != nil {
 		return nil, err
 	}
-	factories, _ := s.cluster.Factories() // see send
+	factories, _ := registry.Of(s.cluster).Factories() // see send
 	j, decisions := judge{authority, pki.Pool(factories...), time.Now()}, make([]decision, len(jobs))
 	eachOpen(decisions, func(i int, d *decision) { d.claim, d.refusal = j.prove(jobs[i]) })
 	var names []string
@@ -115,7 +115,7 @@ func (s *signer) decide(jobs []renewal.Job) ([]decision, error) {
 		names = append(names, d.names...)
 	}
 	slices.Sort(names)
-	register, err := s.cluster.Register(slices.Compact(names))
+	register, err := registry.Of(s.cluster).Register(slices.Compact(names))
 	if err != nil {
 		return nil, err
 	}
@@ -131,7 +131,7 @@ func (s *signer) decide(jobs []renewal.Job) ([]decision, error) {
 		}
 	}
 	if len(signed) > 0 {
-		if err := s.cluster.RecordSigned(signed); err != nil {
+		if err := registry.Of(s.cluster).RecordSigned(signed); err != nil {
 			return nil, err
 		}
 	}

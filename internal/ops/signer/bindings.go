@@ -10,6 +10,7 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/renewal"
 	"corvale.example/harrowgate/internal/replica/broker"
@@ -26,17 +27,17 @@ var (
 
 // bind refuses each enrolment whose name another device has taken. The cluster decides
 // on a name that has no device in this folder, which may be an old copy, and only then does the folder record it.
-func (s *signer) bind(decisions []decision, register config.Register) error {
+func (s *signer) bind(decisions []decision, register registry.Register) error {
 	enrolling, bindings, err := s.bindingsOf(decisions, register)
 	if err != nil || len(enrolling) == 0 {
 		return err
 	}
-	owned, err := s.cluster.HaveDevices(bindings)
+	owned, err := registry.Of(s.cluster).HaveDevices(bindings)
 	if err != nil {
 		return err
 	}
 	var asking []*decision
-	var fresh []config.Binding
+	var fresh []registry.Binding
 	for i, d := range enrolling {
 		if !owned[i] {
 			asking, fresh = append(asking, d), append(fresh, bindings[i])
@@ -53,13 +54,13 @@ func (s *signer) bind(decisions []decision, register config.Register) error {
 		}
 	}
 	var granted []*decision
-	var recorded []config.Binding
+	var recorded []registry.Binding
 	for i, d := range enrolling {
 		if d.refusal == nil {
 			granted, recorded = append(granted, d), append(recorded, bindings[i])
 		}
 	}
-	bound, err := s.cluster.BindDevices(recorded)
+	bound, err := registry.Of(s.cluster).BindDevices(recorded)
 	for i, isOwn := range bound {
 		if !isOwn {
 			granted[i].refusal = errTaken
@@ -69,7 +70,7 @@ func (s *signer) bind(decisions []decision, register config.Register) error {
 }
 
 // bindingsOf returns the enrolments among some decisions, and the binding that each needs.
-func (s *signer) bindingsOf(decisions []decision, register config.Register) (enrolling []*decision, bindings []config.Binding, _ error) {
+func (s *signer) bindingsOf(decisions []decision, register registry.Register) (enrolling []*decision, bindings []registry.Binding, _ error) {
 	for i, d := range decisions {
 		if d.refusal == nil && d.device != nil {
 			enrolling = append(enrolling, &decisions[i])
@@ -78,15 +79,15 @@ func (s *signer) bindingsOf(decisions []decision, register config.Register) (enr
 	if len(enrolling) == 0 {
 		return nil, nil, nil
 	}
-	revocations, err := s.cluster.Revocations() // an enrolment by version 0.5.0 does not say that it readmits its name
+	revocations, err := registry.Of(s.cluster).Revocations() // an enrolment by version 0.5.0 does not say that it readmits its name
 	revokedBefore := make(map[string]uint64, len(revocations))
 	for _, r := range revocations {
 		revokedBefore[r.Name] = r.Latest()
 	}
 	for _, d := range enrolling {
 		g := d.grant
-		_, replacedBefore := config.Enrolment(register.Grants[g.Name])
-		bindings = append(bindings, config.Binding{Grant: g, Device: d.device, From: min(g.Issued, max(replacedBefore, g.Readmitted, revokedBefore[g.Name]))})
+		_, replacedBefore := registry.Enrolment(register.Grants[g.Name])
+		bindings = append(bindings, registry.Binding{Grant: g, Device: d.device, From: min(g.Issued, max(replacedBefore, g.Readmitted, revokedBefore[g.Name]))})
 	}
 	return enrolling, bindings, err
 }
@@ -99,7 +100,7 @@ type bindingLog struct {
 }
 
 // commit reports for each binding whether another device has its name.
-func (l *bindingLog) commit(bindings []config.Binding) (taken []bool, _ error) {
+func (l *bindingLog) commit(bindings []registry.Binding) (taken []bool, _ error) {
 	for part := range slices.Chunk(bindings, renewal.MaxBind) {
 		verdicts, err := l.commitPart(part)
 		if err != nil {
@@ -110,7 +111,7 @@ func (l *bindingLog) commit(bindings []config.Binding) (taken []bool, _ error) {
 	return taken, nil
 }
 
-func (l *bindingLog) commitPart(bindings []config.Binding) (taken []bool, _ error) {
+func (l *bindingLog) commitPart(bindings []registry.Binding) (taken []bool, _ error) {
 	cluster := l.cluster()
 	order, err := orderOf(cluster, bindings)
 	if err != nil {
@@ -139,7 +140,7 @@ func postOrder(ctx context.Context, cluster config.Cluster, address string, orde
 	return admin.Post[renewal.Bound](ctx, edge, bindPatience, renewal.BindPath, order)
 }
 
-func orderOf(cluster config.Cluster, bindings []config.Binding) (*pki.Order, error) {
+func orderOf(cluster config.Cluster, bindings []registry.Binding) (*pki.Order, error) {
 	authority, err := cluster.Authority()
 	if err != nil {
 		return nil, err
@@ -155,7 +156,7 @@ func orderOf(cluster config.Cluster, bindings []config.Binding) (*pki.Order, err
 
 // logEarlierBindings gives the cluster all of the folder's. It lacks those from before format 6, and those that a restore has lost.
 func (s *signer) logEarlierBindings(ctx context.Context) {
-	err := s.cluster.EachBinding(renewal.MaxBind, func(part []config.Binding) error {
+	err := registry.Of(s.cluster).EachBinding(renewal.MaxBind, func(part []registry.Binding) error {
 		for _, err := s.logBindings(part); err != nil && sleep(ctx, maxRedial); {
 			_, err = s.logBindings(part)
 		}

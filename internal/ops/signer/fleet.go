@@ -10,6 +10,7 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/issuing"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/renewal"
 )
@@ -119,8 +120,8 @@ func (s *signer) record(all ...sighting) error {
 	if err != nil {
 		return err
 	}
-	var grants []config.Grant
-	var handshakes []config.Handshake
+	var grants []registry.Grant
+	var handshakes []registry.Handshake
 	for _, seen := range all {
 		cert, err := x509.ParseCertificate(seen.certificate)
 		if err != nil {
@@ -130,20 +131,20 @@ func (s *signer) record(all ...sighting) error {
 		if err != nil {
 			continue
 		}
-		grants = append(grants, config.Grant{Name: id.Name, Issued: id.Issued, Seen: &config.Sighting{Renewed: id.Renewed, Expires: cert.NotAfter.Unix(), Authority: issuer}})
+		grants = append(grants, registry.Grant{Name: id.Name, Issued: id.Issued, Seen: &registry.Sighting{Renewed: id.Renewed, Expires: cert.NotAfter.Unix(), Authority: issuer}})
 		if client, counts := renewal.ClientOf(id, cert.NotAfter, seen.mark); counts && authority.Rotation().Stage != pki.Settled {
-			handshakes = append(handshakes, config.Handshake{
+			handshakes = append(handshakes, registry.Handshake{
 				Client: client, First: seen.first.UnixMilli(), Last: seen.last.UnixMilli(), IsOld: issuer != authority.Newest(), Confirms: seen.confirms,
 			})
 		}
 	}
 	// These come first, so that no credential counts as moved while it is unknown which of its copies has.
 	if len(handshakes) > 0 {
-		if err := s.cluster.RecordHandshakes(authority.Newest(), handshakes); err != nil {
+		if err := registry.Of(s.cluster).RecordHandshakes(authority.Newest(), handshakes); err != nil {
 			return err
 		}
 	}
-	return s.cluster.RecordSightings(grants)
+	return registry.Of(s.cluster).RecordSightings(grants)
 }
 
 func (s *signer) keepCounting(ctx context.Context) {
@@ -167,11 +168,11 @@ func count(ctx context.Context, cluster config.Cluster) (census renewal.Census, 
 		return census, err
 	}
 	census.AuthorityEnds = authority.Certificates()[0].NotAfter.Unix()
-	endsSoon := func(g config.Grant) bool {
+	endsSoon := func(g registry.Grant) bool {
 		return g.Role != pki.RoleAdmin && !g.Unclaimed() && !g.Expired() && time.Until(g.End()) < g.Lifetime.Duration/10
 	}
 	var last string
-	err = issuing.InUse(ctx, cluster, endsSoon, func(g config.Grant) {
+	err = issuing.InUse(ctx, cluster, endsSoon, func(g registry.Grant) {
 		if g.Name != last {
 			census.Ending++
 		}

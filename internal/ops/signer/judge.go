@@ -11,7 +11,7 @@ import (
 	"slices"
 	"time"
 
-	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/renewal"
 )
@@ -74,7 +74,7 @@ func (j judge) prove(job renewal.Job) (c claim, err error) {
 }
 
 // newest returns the last issued of the grants that match, or the zero Grant.
-func newest(grants []config.Grant, matches func(config.Grant) bool) (last config.Grant) {
+func newest(grants []registry.Grant, matches func(registry.Grant) bool) (last registry.Grant) {
 	for _, g := range grants {
 		if matches(g) && g.Issued > last.Issued {
 			last = g
@@ -84,17 +84,17 @@ func newest(grants []config.Grant, matches func(config.Grant) bool) (last config
 }
 
 // grantFor returns what a claim entitles its device to.
-func (j judge) grantFor(c claim, register config.Register) (config.Grant, error) {
+func (j judge) grantFor(c claim, register registry.Register) (registry.Grant, error) {
 	if c.device != nil {
 		return enrolmentFor(c, register)
 	}
 	id := c.present
 	if id.Role != pki.RoleGateway && id.Role != pki.RoleConsumer {
-		return config.Grant{}, fmt.Errorf("only gateways and consumers renew in the field, and %q has the role %s", id.Name, id.Role)
+		return registry.Grant{}, fmt.Errorf("only gateways and consumers renew in the field, and %q has the role %s", id.Name, id.Role)
 	}
-	last := newest(register.Grants[id.Name], func(g config.Grant) bool { return g.Role == id.Role })
-	if own := newest(register.Grants[id.Name], func(g config.Grant) bool { return g.Issued == id.Issued }); own.IsEnrolment() {
-		enrolment, replacedBefore := config.Enrolment(register.Grants[id.Name])
+	last := newest(register.Grants[id.Name], func(g registry.Grant) bool { return g.Role == id.Role })
+	if own := newest(register.Grants[id.Name], func(g registry.Grant) bool { return g.Issued == id.Issued }); own.IsEnrolment() {
+		enrolment, replacedBefore := registry.Enrolment(register.Grants[id.Name])
 		if !enrolment.SameRights(own) {
 			return enrolment, fmt.Errorf("%q has been issued anew by an enrolment with other rights, so its device must enrol again", id.Name)
 		} else if id.Issued >= max(replacedBefore, enrolment.Readmitted) {
@@ -104,20 +104,20 @@ func (j judge) grantFor(c claim, register config.Register) (config.Grant, error)
 	if last.Issued > id.Issued {
 		return last, fmt.Errorf("%q has been issued anew, so its older certificate is not renewed", id.Name)
 	}
-	g := config.GrantFor(id, c.expires)
+	g := registry.GrantFor(id, c.expires)
 	if last.Issued == id.Issued { // the present one may have been cut short by its authority's end
 		g.Lifetime.Duration = max(g.Lifetime.Duration, last.Lifetime.Duration, last.Wanted.Duration)
 	}
 	return g, nil
 }
 
-func enrolmentFor(c claim, register config.Register) (config.Grant, error) {
-	isOwn := func(g config.Grant) bool {
+func enrolmentFor(c claim, register registry.Register) (registry.Grant, error) {
+	isOwn := func(g registry.Grant) bool {
 		named := g.BySerial && g.Name == c.label.SerialNumber || !g.BySerial && g.Name == c.label.CommonName
 		return named && slices.ContainsFunc(g.Factories, func(pin pki.Pin) bool { return slices.Contains(c.vouchers, pin) })
 	}
 	for _, name := range c.names {
-		own, replacedBefore := config.Enrolment(register.Grants[name])
+		own, replacedBefore := registry.Enrolment(register.Grants[name])
 		if !isOwn(own) {
 			continue
 		}
@@ -126,11 +126,11 @@ func enrolmentFor(c claim, register config.Register) (config.Grant, error) {
 		}
 		return own, nil
 	}
-	return config.Grant{}, fmt.Errorf(`%q is not enrolled for the factory that has certified it; see "harrowgate enrol"`, cmp.Or(c.names...))
+	return registry.Grant{}, fmt.Errorf(`%q is not enrolled for the factory that has certified it; see "harrowgate enrol"`, cmp.Or(c.names...))
 }
 
 // sign makes the certificate of a grant.
-func (j judge) sign(c claim, g config.Grant) (*pki.Credential, error) {
+func (j judge) sign(c claim, g registry.Grant) (*pki.Credential, error) {
 	id := g.Identity()
 	id.Issued, id.Precedents, id.Renewed, id.RevokedEdges = g.Issued, g.Precedents, c.present.Renewed, c.present.RevokedEdges
 	credential, err := j.authority.Renew(c.key, g.Lifetime.Duration, id)

@@ -17,6 +17,8 @@ import (
 	"corvale.example/harrowgate/internal/ops/auditing"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/edges"
+	"corvale.example/harrowgate/internal/ops/folders"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/renewal"
 )
@@ -37,7 +39,7 @@ type signer struct {
 	seen    chan showing
 	census  atomic.Pointer[renewal.Census]
 	// logBindings is bindingLog.commit.
-	logBindings func([]config.Binding) (taken []bool, _ error)
+	logBindings func([]registry.Binding) (taken []bool, _ error)
 }
 
 func newSigner(cluster config.Cluster, log *slog.Logger) *signer {
@@ -51,7 +53,7 @@ func Run(ctx context.Context, cluster config.Cluster, log *slog.Logger) error {
 	if _, err := cluster.Authority(); err != nil {
 		return err
 	}
-	if err := cluster.BeginSigned(time.Now()); err != nil {
+	if err := registry.Of(cluster).BeginSigned(time.Now()); err != nil {
 		return err
 	}
 	s := newSigner(cluster, log)
@@ -70,7 +72,7 @@ func Run(ctx context.Context, cluster config.Cluster, log *slog.Logger) error {
 	})
 	serving := map[string]context.CancelFunc{}
 	for pause := maxRedial; ; pause = edgesPeriod {
-		if _, err := cluster.Factories(); err != nil {
+		if _, err := registry.Of(cluster).Factories(); err != nil {
 			s.sparse.Warn("no device can enrol", "error", err)
 		}
 		addresses := cluster.HTTPSAddresses()
@@ -92,7 +94,7 @@ func Run(ctx context.Context, cluster config.Cluster, log *slog.Logger) error {
 		}
 		cluster = s.findEdges(ctx, cluster)
 		latest.Store(new(cluster))
-		cluster.UnlessChanging(func() {
+		folders.UnlessChanging(cluster, func() {
 			if err := auditing.Deliver(ctx, cluster); err != nil {
 				s.sparse.Warn("cannot deliver the folder's audit records", "error", err)
 			}
@@ -189,7 +191,7 @@ func connect(cluster config.Cluster, address string) (admin.Node, error) {
 }
 
 func send(ctx context.Context, cluster config.Cluster, edge admin.Node, report renewal.Report) (renewal.Work, error) {
-	factories, _ := cluster.Factories() // a damaged file stops only enrolments, and the signer says so
+	factories, _ := registry.Of(cluster).Factories() // a damaged file stops only enrolments, and the signer says so
 	for _, cert := range factories {
 		report.Factories = append(report.Factories, cert.Raw)
 	}

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/renewal"
 )
@@ -23,8 +25,8 @@ func must[T any](value T, err error) T {
 func signerOfNewFolder(t testing.TB) *signer {
 	var spec config.Spec
 	must(0, spec.Place([]string{"localhost", "localhost", "localhost"}, []string{"localhost"}, 1, config.DefaultBasePort))
-	s := newSigner(must(config.Create(t.TempDir(), spec, func(config.Cluster) error { return nil })), slog.New(slog.DiscardHandler))
-	s.logBindings = func(asked []config.Binding) ([]bool, error) { return make([]bool, len(asked)), nil }
+	s := newSigner(must(folders.Create(t.TempDir(), spec, func(config.Cluster) error { return nil })), slog.New(slog.DiscardHandler))
+	s.logBindings = func(asked []registry.Binding) ([]bool, error) { return make([]bool, len(asked)), nil }
 	return s
 }
 
@@ -32,7 +34,7 @@ func signerOfNewFolder(t testing.TB) *signer {
 func (s *signer) issue(name string, age time.Duration) *pki.Credential {
 	id := pki.Identity{Name: name, Role: pki.RoleGateway, Topics: []string{name + "/"}, Issued: uint64(time.Now().Add(-age).UnixNano())}
 	c := must(must(s.cluster.Authority()).IssueFor(100*time.Hour, id))
-	must(0, s.cluster.Record([]config.Grant{config.GrantOf(c)}))
+	must(0, registry.Of(s.cluster).Record([]registry.Grant{registry.GrantOf(c)}))
 	return c
 }
 
@@ -76,7 +78,7 @@ func TestOnlyARenewalThatIsUsedCounts(t *testing.T) {
 	s := signerOfNewFolder(t)
 	s.issue("young", 80*time.Hour)
 	old, revoked := s.issue("old", 95*time.Hour), s.issue("revoked", 95*time.Hour)
-	must(0, s.cluster.RecordRevocations(config.RevocationApplied, []config.Revocation{{Name: "revoked", IssuedBefore: revoked.Issued + 1}}))
+	must(0, registry.Of(s.cluster).RecordRevocations(registry.RevocationApplied, []registry.Revocation{{Name: "revoked", IssuedBefore: revoked.Issued + 1}}))
 	renewed := must(old.Successor([]byte(must(s.answer([]renewal.Job{jobOf(old, old)}))[0].Certificates), nil))
 	if life := renewed.Expires.Sub(renewed.Began()); life.Round(time.Minute) != 100*time.Hour {
 		t.Errorf("the renewal lasts %v", life)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 )
 
 // A Census is what the register says of the gateways that have to do with commands. Only group 0 stores those, so that
@@ -21,8 +22,8 @@ type Census struct {
 func Survey(c config.Cluster, commands []string) (census Census, err error) {
 	c.Commands = commands
 	writers, strays := map[string]uint64{}, map[string]uint64{} // when each was issued
-	census.Complete, err = c.EachGrant(func(g config.Grant) {
-		if c.MayWriteCommands(g) {
+	census.Complete, err = registry.Of(c).EachGrant(func(g registry.Grant) {
+		if c.MayWriteCommands(g.Identity()) {
 			writers[g.Name] = max(writers[g.Name], g.Issued)
 		}
 		if slices.ContainsFunc(g.Follow, func(prefix string) bool { return !c.IsCommand(prefix) }) {
@@ -32,7 +33,7 @@ func Survey(c config.Cluster, commands []string) (census Census, err error) {
 	if err != nil {
 		return census, err
 	}
-	revocations, err := c.Revocations()
+	revocations, err := registry.Of(c).Revocations()
 	for _, r := range revocations {
 		for _, names := range []map[string]uint64{writers, strays} {
 			if names[r.Name] < r.Applied {

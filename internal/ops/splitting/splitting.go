@@ -14,6 +14,8 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
+	"corvale.example/harrowgate/internal/ops/layout"
 	"corvale.example/harrowgate/internal/ops/resizing"
 	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -52,7 +54,7 @@ func (p *Parent) Made(w Wish) (int, error) {
 	}
 	s := m.SplitOf(child)
 	switch {
-	case s != nil && s.Parent == p.index() && (s.All || !w.All) && (len(w.Hosts) == 0 || config.SameHosts(w.Hosts, p.Cluster.Splits[child-m.Roots].Lineup.Hosts())):
+	case s != nil && s.Parent == p.index() && (s.All || !w.All) && (len(w.Hosts) == 0 || layout.SameHosts(w.Hosts, p.Cluster.Splits[child-m.Roots].Lineup.Hosts())):
 		return child, nil
 	case w.Into != 0 && w.Into != m.Count():
 		return 0, fmt.Errorf("nothing was changed, since the next split makes group %d, and not group %d", m.Count(), w.Into)
@@ -75,7 +77,7 @@ func (p *Parent) Split(ctx context.Context, w Wish) (next config.Cluster, called
 		return next, nil, fmt.Errorf(`group %d is being split; let that finish, or run "harrowgate split %[1]d --call-off"`, turn.Parent)
 	case turn != nil && !turn.Is(own):
 		return next, nil, fmt.Errorf("another operator is splitting the group, onto %s; let that finish, or add --call-off", strings.Join(turn.Lineup.Hosts(), ","))
-	case own != nil && (len(w.Hosts) == 0 || config.SameHosts(w.Hosts, own.Lineup.Hosts())) &&
+	case own != nil && (len(w.Hosts) == 0 || layout.SameHosts(w.Hosts, own.Lineup.Hosts())) &&
 		own.All == w.All && slices.Equal(own.Stay, p.stay(w)) && slices.Equal(p.Cluster.Splitting.Commands, w.Commands):
 		return p.Cluster.AfterSplitting(), calledOff, p.announce(ctx)
 	}
@@ -88,7 +90,7 @@ func (p *Parent) Split(ctx context.Context, w Wish) (next config.Cluster, called
 			return next, nil, err
 		}
 	}
-	if err := p.Cluster.PlanSplit(plan, w.CopyRate, p.Running); err != nil {
+	if err := folders.PlanSplit(&p.Cluster, plan, w.CopyRate, p.Running); err != nil {
 		return next, calledOff, fmt.Errorf("%w; it is safe to run this again", err)
 	}
 	return p.Cluster.AfterSplitting(), calledOff, p.announce(ctx)

@@ -16,6 +16,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/auditing"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/ops/salvage"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/replica/past"
@@ -178,7 +179,7 @@ func (c *Cluster) loadParent(dir string) (config.Cluster, error) {
 
 // predates reports whether one copy of a cluster's folder has an older authority than another, or the same and a shorter register.
 func predates(a, b config.Cluster) bool {
-	return salvage.HasOlderAuthority(a, b) || !salvage.HasOlderAuthority(b, a) && a.RegisterSize() < b.RegisterSize()
+	return salvage.HasOlderAuthority(a, b) || !salvage.HasOlderAuthority(b, a) && registry.Of(a).RegisterSize() < registry.Of(b).RegisterSize()
 }
 
 // CheckRegister fails if the old cluster is known to have issued credentials that a copy of its folder does not list.
@@ -186,12 +187,12 @@ func predates(a, b config.Cluster) bool {
 func (c *Cluster) CheckRegister(parent config.Cluster) error {
 	var size int64
 	if origin, err := c.loadParent(c.mark.Origin); err == nil {
-		size = origin.RegisterSize()
+		size = registry.Of(origin).RegisterSize()
 	}
 	for _, n := range c.Nodes {
 		size = max(size, int64(n.Told.Size))
 	}
-	if size > parent.RegisterSize() {
+	if size > registry.Of(parent).RegisterSize() {
 		return fmt.Errorf("%s lacks credentials that were issued since it was copied. %s", parent.Dir, unlistedRemedy)
 	}
 	end, err := c.lackingEnd(parent)

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/ops/salvage"
 )
 
@@ -48,7 +49,7 @@ func (c *Cluster) Grow(ctx context.Context, replicas []config.ReplicaAddresses, 
 	old := c.newest()
 	m := mark{From: c.mark.From, Parent: c.mark.Parent, Encrypted: key != nil, Groups: c.folder.GroupCount() + 1}
 	lineup := config.Lineup{Number: old.Lineup + salvage.StandbyRoom + 1, Replicas: replicas}
-	grown, err := c.folder.AddSuccessorGroup(old.Map, lineup, func(dir string) error { return m.saveInReplica(dir, key) })
+	grown, err := folders.AddSuccessorGroup(c.folder, old.Map, lineup, func(dir string) error { return m.saveInReplica(dir, key) })
 	if err != nil {
 		return c.folder, fmt.Errorf("%w; it is safe to run this again", err)
 	}

@@ -11,6 +11,8 @@ import (
 
 	"corvale.example/harrowgate/internal/backup"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/ops/salvage"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/past"
@@ -145,7 +147,7 @@ func (c *Cluster) decide(ctx context.Context, parent config.Cluster, replace boo
 		return err
 	}
 	d, groups := decision{Replaces: replace, Starting: true}, []salvage.Restored{}
-	if d.ParentEdges, err = c.folder.ParentEdges(); err != nil {
+	if d.ParentEdges, err = folders.ParentEdges(c.folder); err != nil {
 		return err
 	}
 	for group, leader := range leaders {
@@ -169,8 +171,8 @@ func (c *Cluster) decide(ctx context.Context, parent config.Cluster, replace boo
 // begin notes that a promotion has begun, and then brings the folder up to date with the old cluster's.
 func (c *Cluster) begin(ctx context.Context, parent config.Cluster, facts []backup.Facts, replace bool) (salvage.Promotion, error) {
 	own := filepath.Join(c.folder.Dir, ownFolder)
-	if c.mark.Attempt == "" && c.mark.Register != nil && *c.mark.Register != c.folder.RegisterSize() {
-		if err := c.folder.CopyTo(own); err != nil {
+	if c.mark.Attempt == "" && c.mark.Register != nil && *c.mark.Register != registry.Of(c.folder).RegisterSize() {
+		if err := folders.CopyTo(c.folder, own); err != nil {
 			return salvage.Promotion{}, err
 		}
 	}
@@ -194,7 +196,7 @@ func (c *Cluster) begin(ctx context.Context, parent config.Cluster, facts []back
 	if err := promotion.Join(others); err != nil {
 		c.Troubles = append(c.Troubles, fmt.Errorf("another copy of the old folder may have credentials or revocations that the new cluster lacks: %w", err))
 	}
-	for _, name := range c.folder.LacksFactoriesOf(append(others, parent)) {
+	for _, name := range registry.Of(c.folder).LacksFactoriesOf(registry.OfEach(append(others, parent))) {
 		c.Troubles = append(c.Troubles, fmt.Errorf(`the factory %q is not trusted, since a copy of the old folder lacks it; "enrol --trust" adds it`, name))
 	}
 	if end, _ := c.lackingEnd(c.folder); end != nil {

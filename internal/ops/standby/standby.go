@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/ops/salvage"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -97,9 +99,9 @@ type Standing struct {
 	// Reading says that it has yet to hold still, since the store is giving it the rest of the backup.
 	Reading bool `json:"-"`
 
-	Head  vsr.Header          `json:"-"`
-	Told  config.RegisterMark `json:"-"`
-	Names []byte              `json:"-"` // as in names.bin
+	Head  vsr.Header            `json:"-"`
+	Told  registry.RegisterMark `json:"-"`
+	Names []byte                `json:"-"` // as in names.bin
 }
 
 func readMark(dir string) (m mark, err error) {
@@ -149,8 +151,8 @@ func Make(ctx context.Context, r salvage.Restore, key []byte) (config.Cluster, e
 		for place := range c.Edges {
 			err = errors.Join(err, m.save(c.EdgeDir(place)))
 		}
-		m.Register = new(c.RegisterSize())
+		m.Register = new(registry.Of(c).RegisterSize())
 		m.Origin, _ = filepath.Abs(r.Old.Dir)
-		return errors.Join(err, r.Old.CopyTo(filepath.Join(c.Dir, parentFolder)), config.WritePrivate(filepath.Join(c.Dir, operatorFile), operator.PEM()), m.save(c.Dir))
+		return errors.Join(err, folders.CopyTo(r.Old, filepath.Join(c.Dir, parentFolder)), config.WritePrivate(filepath.Join(c.Dir, operatorFile), operator.PEM()), m.save(c.Dir))
 	})
 }

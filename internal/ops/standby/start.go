@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -141,7 +142,7 @@ func (c *Cluster) prepareOrders() error {
 		return err
 	}
 	for _, n := range those(c.Nodes, waiting) {
-		credential, err := c.folder.Renew(authority, n.Name)
+		credential, err := folders.Renew(c.folder, authority, n.Name)
 		if err != nil {
 			return err
 		}
@@ -150,7 +151,7 @@ func (c *Cluster) prepareOrders() error {
 			n.order.OlderVisitor, _ = os.ReadFile(filepath.Join(n.dir, config.OlderVisitorFile)) // few have one
 		}
 	}
-	_, err = c.folder.Renew(authority, pki.AdminName)
+	_, err = folders.Renew(c.folder, authority, pki.AdminName)
 	return err
 }
 

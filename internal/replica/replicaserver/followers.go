@@ -7,6 +7,7 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
@@ -28,7 +29,7 @@ func (s *server) watchRegister(ctx context.Context) {
 	}
 	var told int64 // the register's size when it was last gone through
 	every(ctx, registerPeriod, func() {
-		size := cluster.RegisterSize()
+		size := registry.Of(cluster).RegisterSize()
 		var due bool
 		s.enter(func() { due = size != told && s.node.Status().IsPrimary && s.node.Format() >= wire.OldestFormat })
 		if !due {

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 
 	"corvale.example/harrowgate/internal/ops/admin"
-	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica"
 	"corvale.example/harrowgate/internal/replica/broker"
@@ -74,7 +74,7 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 	s.ForgetfulMQTT, s.Capacity = forgetful, b.describeCapacity(&stats)
 	s.MovePlans = host(b).movePlans(shared.Directory)
 	s.Moves = b.book.Moves() // after the plans, so that a move which ends meanwhile is in one of the two
-	s.Register = config.RegisterMark(stats.Register)
+	s.Register = registry.RegisterMark(stats.Register)
 	describeHistory(&s, &node, viewTable)
 	b.describeLineups(&s)
 	b.describeBackups(&s)

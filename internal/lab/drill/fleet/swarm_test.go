@@ -9,6 +9,7 @@ import (
 	"corvale.example/harrowgate/internal/lab/drill/record"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/local/localtest"
+	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -22,7 +23,7 @@ func TestGatewaysThatFindNoRoomToWakeAreAccountedFor(t *testing.T) {
 		t.Fatal(err)
 	}
 	cluster := localtest.Start(t, local.Options{Replicas: 3})
-	secret, err := cluster.Config.TicketKey()
+	secret, err := folders.TicketKey(cluster.Config)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,0 +1,83 @@
+package folders
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// A member is a holder of one of the credentials kept in the cluster's folder.
+type member struct {
+	name  string
+	role  pki.Role
+	host  string
+	group wire.Group // of a replica
+}
+
+func members(c config.Cluster) []member {
+	members := []member{{name: pki.AdminName, role: pki.RoleAdmin}}
+	for i, r := range c.Replicas {
+		group, _ := c.Seat(i)
+		members = append(members, member{c.ReplicaName(i), pki.RoleReplica, config.Host(r.Admin), group})
+	}
+	for i, e := range c.Edges {
+		members = append(members, member{name: c.EdgeName(i), role: pki.RoleEdge, host: config.Host(e.HTTPS)})
+	}
+	return members
+}
+
+// Members names the operator and every node.
+func Members(c config.Cluster) (names []string) {
+	for _, m := range members(c) {
+		names = append(names, m.name)
+	}
+	return names
+}
+
+// CertifiedHosts lists the host names in the nodes' certificates.
+func CertifiedHosts(c config.Cluster) (hosts []string) {
+	for _, m := range members(c)[1:] {
+		hosts = append(hosts, m.host)
+	}
+	return append(hosts, c.EdgeNames...)
+}
+
+// Renew gives one of [Cluster.Members] a new key and certificate. The old
+// certificate stays valid until it expires or is revoked.
+func Renew(c config.Cluster, authority *pki.Authority, name string) (*pki.Credential, error) {
+	members := members(c)
+	at := slices.IndexFunc(members, func(m member) bool { return m.name == name })
+	if at < 0 {
+		return nil, fmt.Errorf("the cluster has no node %q; it has %v", name, Members(c))
+	}
+	m := members[at]
+	hosts := []string{m.host}
+	if config.IsLoopback(m.host) {
+		hosts = slices.Compact([]string{"localhost", m.host, "127.0.0.1"})
+	}
+	id := pki.Identity{Name: m.name, Role: m.role, Group: m.group}
+	if m.role == pki.RoleReplica {
+		id.Lineup = c.Resized.Of(m.group.Index).Lineup
+	}
+	if m.role == pki.RoleEdge {
+		hosts = append(hosts, c.EdgeNames...)
+		var err error
+		if id.Replaces, err = Replaces(c); err != nil {
+			return nil, err
+		}
+	}
+	credential, err := authority.Issue(id, hosts...)
+	if err != nil {
+		return nil, err
+	}
+	file := c.CredentialPath(name)
+	if err := vfs.MakeDir(filepath.Dir(file)); err != nil {
+		return nil, err
+	}
+	return credential, config.WritePrivate(file, credential.PEM())
+}

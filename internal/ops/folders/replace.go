@@ -1,0 +1,176 @@
+package folders
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+// endStandbyIfPromoted is for a replica's folder that is made anew. The operator's copy of it may date from before the promotion.
+func endStandbyIfPromoted(c config.Cluster, place int) error {
+	var mark struct {
+		Decided *struct{} `json:"decided"`
+	}
+	text, err := os.ReadFile(filepath.Join(c.Dir, config.StandbyFile))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(text, &mark); err != nil || mark.Decided == nil {
+		return err
+	}
+	return config.EndStandby(c.ReplicaDir(place))
+}
+
+// ReplacedFolder keeps what the data folders of replaced replicas held.
+const ReplacedFolder = "replaced"
+
+// ReplaceReplica remakes a replica's folder for a new machine: a new
+// certificate, which it returns, and an empty data folder, which the replica
+// fills from its peers. With a host, the replica moves there, and every node's
+// folder is updated. The caller revokes the predecessor's certificate.
+func ReplaceReplica(c *config.Cluster, index int, host string) (*pki.Credential, error) {
+	if err := c.CheckReplica(index); err != nil {
+		return nil, err
+	}
+	next := *c
+	next.Former = maps.Clone(c.Former)
+	delete(next.Former, c.ReplicaName(index))
+	credential, err := remakeReplica(&next, index, host, 0)
+	if err == nil {
+		*c = next
+	}
+	return credential, err
+}
+
+func remakeReplica(c *config.Cluster, index int, host string, copyRate config.Size) (*pki.Credential, error) {
+	authority, err := c.Authority()
+	if err != nil {
+		return nil, err
+	}
+	next := *c
+	if host != "" {
+		next.Replicas = slices.Clone(c.Replicas)
+		next.Replicas[index] = c.AddressesOn(host, index)
+		if err := errors.Join(config.CheckHost(host), next.Validate()); err != nil {
+			return nil, err
+		}
+	}
+	if err := emptyData(next, index); err != nil {
+		return nil, err
+	}
+	credential, err := Renew(next, authority, c.ReplicaName(index))
+	if err != nil {
+		return nil, err
+	}
+	folder, old := next.ReplicaFile(index), config.Replica{}
+	found := old.Read(folder.Dir) == nil
+	moved := host != "" || old.Moved != nil || c.MovedAt[c.ReplicaName(index)] != 0 // the last if another operator has moved it
+	if found {
+		if !moved {
+			return credential, nil
+		}
+		folder.DiskBudget, folder.FailureTimeout, folder.TableMemory = old.DiskBudget, old.FailureTimeout, old.TableMemory
+	}
+	if moved {
+		if err := folder.SetEdgesToTell(c.BinaryAddresses()); err != nil {
+			return nil, err
+		}
+		folder.Moved = noteMove(&next, index, credential, copyRate)
+	}
+	if err := errors.Join(folder.Save(), spreadAddresses(next), next.Save()); err != nil {
+		return nil, err
+	}
+	*c = next
+	return credential, nil
+}
+
+// noteMove records that a replica has been at its addresses since a certificate was issued, and returns that for its node.toml.
+func noteMove(c *config.Cluster, place int, with *pki.Credential, copyRate config.Size) *config.Moved {
+	c.MovedAt = maps.Collect(maps.All(c.MovedAt))
+	c.MovedAt[c.ReplicaName(place)] = with.Issued
+	return &config.Moved{Since: with.Issued, Link: c.Replicas[place].Link, Admin: c.Replicas[place].Admin, CopyRate: copyRate}
+}
+
+// lockData fails if a replica runs on its data in this folder.
+func lockData(c config.Cluster, index int) (io.Closer, error) {
+	lock, err := vfs.OS(c.DataDir(index)).Lock()
+	if errors.Is(err, vfs.ErrLocked) {
+		err = fmt.Errorf("%s is %w; stop that replica first", c.DataDir(index), err)
+	}
+	return lock, err
+}
+
+func checkStopped(c config.Cluster, index int) error {
+	if _, err := os.Stat(c.DataDir(index)); errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	lock, err := lockData(c, index)
+	if err != nil {
+		return err
+	}
+	return lock.Close()
+}
+
+// emptyData moves a replica's data aside, since it may be the last copy of something.
+func emptyData(c config.Cluster, index int) error {
+	return moveDataAside(c, index, func() (string, error) { return newAside(c, index) })
+}
+
+func newAside(c config.Cluster, index int) (string, error) {
+	replaced := filepath.Join(c.Dir, ReplacedFolder)
+	if err := os.MkdirAll(replaced, config.FolderMode); err != nil {
+		return "", err
+	}
+	return os.MkdirTemp(replaced, c.ReplicaName(index)+"-")
+}
+
+// moveDataAside asks for a folder only if there is something to put in it.
+func moveDataAside(c config.Cluster, index int, makeAside func() (string, error)) error {
+	data := c.DataDir(index)
+	folder := vfs.OS(data)
+	lock, err := lockData(c, index)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	files, err := folder.List()
+	if err != nil {
+		return err
+	}
+	if len(files) > 0 {
+		aside, err := makeAside()
+		if err != nil {
+			return err
+		}
+		if err := os.Rename(data, filepath.Join(aside, config.DataFolder)); err != nil {
+			return err
+		}
+	}
+	return errors.Join(vfs.MakeDir(data), endStandbyIfPromoted(c, index))
+}
+
+// spreadAddresses puts the replicas' addresses in each node folder that is
+// here, and keeps its other settings.
+func spreadAddresses(c config.Cluster) error {
+	var errs []error
+	for i := range c.Replicas {
+		r := config.Replica{Dir: c.ReplicaDir(i)}
+		errs = append(errs, r.Edit(func() { r.Peers, r.Former = c.ReplicaFile(i).Peers, c.ReplicaFile(i).Former }))
+	}
+	for i := range c.Edges {
+		e := config.Edge{Dir: c.EdgeDir(i)}
+		errs = append(errs, e.Edit(func() { e.SetRoster(c.Roster()) }))
+	}
+	return errors.Join(errs...)
+}
