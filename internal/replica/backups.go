@@ -17,6 +17,8 @@ const BackupSecrets directory.Kind = "backup-secret"
 
 // backupProgress is what a primary knows of the following backups that its cluster expects.
 type backupProgress struct {
+	log       *applied
+	keys      string                 // Config.BackupKeys
 	copied    map[string]wire.Commit // by destination; 0 until that backup reports
 	directory uint64                 // the sum of the one that the destinations are from
 }
@@ -36,16 +38,16 @@ func (n *Node) NoteBackedUp(to string, commit wire.Commit) {
 	if n.term == nil {
 		return
 	}
-	if _, expected := n.backupsCopied()[to]; expected {
+	if _, expected := n.term.backups.expected()[to]; expected {
 		n.term.backups.copied[to] = commit
 	}
 }
 
-func (n *Node) backupsCopied() map[string]wire.Commit {
-	p, d := &n.term.backups, n.applied.shared.Directory
+func (p *backupProgress) expected() map[string]wire.Commit {
+	d := p.log.shared.Directory
 	if p.directory != d.Sum() {
 		copied := map[string]wire.Commit{}
-		for _, f := range ExpectedBackups(d, n.config.BackupKeys) {
+		for _, f := range ExpectedBackups(d, p.keys) {
 			copied[f.Value] = p.copied[f.Value]
 		}
 		p.copied, p.directory = copied, d.Sum()
@@ -54,11 +56,10 @@ func (n *Node) backupsCopied() map[string]wire.Commit {
 }
 
 // bytesToKeep returns for how much newer log a record stays after it has been read. That is more while a backup is far behind.
-func (n *Node) bytesToKeep() int64 {
-	usual := n.config.Limits.KeepBytes
-	for _, commit := range n.backupsCopied() {
-		if n.applied.keeping.Behind(commit) > usual/2 {
-			return max(usual, n.budget.Spare())
+func (p *backupProgress) bytesToKeep(usual, spare int64) int64 {
+	for _, commit := range p.expected() {
+		if p.log.keeping.Behind(commit) > usual/2 {
+			return max(usual, spare)
 		}
 	}
 	return usual

@@ -28,7 +28,7 @@ func (n *Node) confirmBarriers() {
 	for t := n.term; t != nil && !t.forking.proposed && len(t.unlogged) > 0 && n.vsr.LedAt(t.unlogged[0].beat); t.unlogged = t.unlogged[1:] {
 		u := &t.unlogged[0]
 		u.from.endPeek(&u.batch)
-		clock := n.ExpiryClock()
+		clock := n.clock.ExpiryClock()
 		answer := func(b *broker.Broker, dst, commands []byte) []byte { return b.PeekAsPrimary(dst, commands, clock) }
 		_ = n.peek(u.from, &u.batch, u.division, answer) // it takes the room that it has just left
 	}

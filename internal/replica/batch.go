@@ -73,7 +73,7 @@ func (n *Node) Frame(from *Edge, frame wire.Frame) error {
 // Receive takes a request, and keeps none of its bytes. After an error the host
 // closes the link and calls Disconnect.
 func (n *Node) Receive(from *Edge, r *Request) error {
-	if err := n.checkFormat(from.speaks); err != nil {
+	if err := n.formats.check(from.speaks); err != nil {
 		return err
 	}
 	if r.read.Reads() {

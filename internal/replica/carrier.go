@@ -99,7 +99,7 @@ func (l *carriedLog) RevocationsAfter(commit wire.Commit) iter.Seq2[wire.Commit,
 }
 
 func (l *carriedLog) Wants(r wire.Revocation) bool {
-	return r.IssuedBefore > l.node.RevokedBefore(r.Key) && !slices.Contains(l.own, r.Key)
+	return r.IssuedBefore > l.node.Revocations().RevokedBefore(r.Key) && !slices.Contains(l.own, r.Key)
 }
 
 func (l *carriedLog) Adopt(facts []directory.Fact, revocations []wire.Revocation, done func(error)) {

@@ -13,12 +13,6 @@ import (
 // Clock returns the node's knowledge of the cluster's times. Its host passes on what peers and edges say of them.
 func (n *Node) Clock() *clock.Keeper { return n.clock }
 
-// ExpiryClock returns the time by which expiries are judged, in milliseconds, or 0 if it is not known.
-func (n *Node) ExpiryClock() uint64 {
-	c := n.clock.Told()
-	return uint64((c.Clock - c.Skipped).Milliseconds())
-}
-
 // loggedTime is clock.Config.Log.
 func (n *Node) loggedTime() clock.Log {
 	log := clock.Log{Count: clock.Count{Skipped: n.applied.timing.Skipped}, Lead: n.applied.timing.Lead}
@@ -28,44 +22,43 @@ func (n *Node) loggedTime() clock.Log {
 		log.Cold = n.applied.dates.op < n.vsr.ColdOpening()
 	}
 	if n.term != nil {
-		log.Lead, log.Leading = n.term.timing.Lead, true
+		log.Lead, log.Leading = n.term.stamps.logged.Lead, true
 	}
 	return log
 }
 
-// deadlineClock is vsr.Config.Clock. While the time is not known, every deadline may have passed.
-func (n *Node) deadlineClock() uint64 {
-	if c := n.clock.Now(); c.Clock != 0 {
-		return c.Millis()
-	}
-	return wire.LastJump
+// A stamper decides what a primary's entries say of the time.
+type stamper struct {
+	clock  *clock.Keeper
+	grace  func() time.Duration // vsr.Replica.Grace
+	logged broker.Timing        // as of the last entry
 }
 
-// wantedTiming returns what the log should say of the time from the next entry on.
-func (n *Node) wantedTiming() broker.Timing {
-	wanted := n.term.timing
-	wanted.Lead = n.clock.OverDate()
-	wanted.Skipped = n.clock.Now().Skipped
+// wanted returns what the log should say of the time from the next entry on.
+func (s *stamper) wanted() broker.Timing {
+	wanted := s.logged
+	wanted.Lead = s.clock.OverDate()
+	wanted.Skipped = s.clock.Now().Skipped
 	// The margin is a quarter more than is needed, so that commits can slow down further without a new command each time.
-	if needed := max(0, n.vsr.Grace()-wire.MaxGrace); needed > wanted.Margin || needed < wanted.Margin/2 {
+	if needed := max(0, s.grace()-wire.MaxGrace); needed > wanted.Margin || needed < wanted.Margin/2 {
 		wanted.Margin = (needed + needed/4 + time.Millisecond - 1).Truncate(time.Millisecond)
 	}
 	return wanted
 }
 
-// wantsTimingEntry reports whether the log must be told of the time, though no command waits.
-func (n *Node) wantsTimingEntry() bool {
-	logged, wanted := n.term.timing, n.wantedTiming()
-	return logged.Lead != wanted.Lead || logged.Skipped != wanted.Skipped || !n.clock.IsTold() && n.term.unapplied == nil
+// wantsEntry reports whether the log must be told of the time, though no command waits. settled says that every entry is applied.
+func (s *stamper) wantsEntry(settled bool) bool {
+	logged, wanted := s.logged, s.wanted()
+	return logged.Lead != wanted.Lead || logged.Skipped != wanted.Skipped || !s.clock.IsTold() && settled
 }
 
 // stamp gives a proposal its clock, and what has changed of the timing.
 func (n *Node) stamp(p *proposal) {
-	t, wanted := n.term, n.wantedTiming()
+	t, wanted := n.term, n.term.stamps.wanted()
 	n.vsr.Mark(uint8(t.format), n.clock.Now().Millis())
 	var commands int
-	p.buf, commands = broker.AppendTiming(p.buf, t.timing, wanted)
-	p.numbers, t.timing = p.numbers+commands, wanted
+	p.buf, commands = broker.AppendTiming(p.buf, t.stamps.logged, wanted)
+	p.numbers, t.stamps.logged = p.numbers+commands, wanted
 }
 
 // quorumSeen is how recently an entry must have been applied for the next one to
@@ -77,13 +70,12 @@ const quorumSeen = 5 * time.Millisecond
 // Deadlines are judged by that time, so it must not be set while the quorum may be gone: the entry
 // would then commit whenever the cluster came back, and still look punctual. A change of the
 // timing comes at the end of its entry, too late for the writes in it.
-func (n *Node) mayStamp(p *proposal, now time.Duration) bool {
-	t := n.term
-	if t.timing.Skipped != n.clock.Now().Skipped {
+func (s *stamper) mayStamp(p *proposal, sinceApplied time.Duration) bool {
+	if s.logged.Skipped != s.clock.Now().Skipped {
 		return false
 	}
-	return !slices.ContainsFunc(p.senders, func(s sender) bool { return s.deadlines }) ||
-		now-t.delivered <= quorumSeen && n.wantedTiming().Margin == t.timing.Margin
+	return !slices.ContainsFunc(p.senders, func(from sender) bool { return from.deadlines }) ||
+		sinceApplied <= quorumSeen && s.wanted().Margin == s.logged.Margin
 }
 
 // loggedDates watches the dates of the entries that a node applies. They show a step that no node ran through.

@@ -79,10 +79,10 @@ func (e *Edge) noteCopies(now time.Duration, b *wire.Batch) {
 	}
 }
 
-// edgesHindered reports whether most of the edges that send batches have such trouble, which no other primary would end.
-func (n *Node) edgesHindered() bool {
-	now, sending, hindered := n.host.Now(), 0, 0
-	for _, e := range n.edges.list {
+// hindered reports whether most of the edges that send batches have such trouble, which no other primary would end.
+func (s *edges) hindered(now time.Duration) bool {
+	sending, hindered := 0, 0
+	for _, e := range s.list {
 		if e.share != nil && now-e.fitness.lastBatch < hindranceMemory {
 			sending++
 		}
@@ -91,13 +91,6 @@ func (n *Node) edgesHindered() bool {
 		}
 	}
 	return 2*hindered > sending
-}
-
-// tellCopyCount goes with each regular State.
-func (n *Node) tellCopyCount(e *Edge) {
-	if n.Format() >= wire.OldestFormat {
-		e.send((&wire.CopyCount{Received: e.copies.received, Wanted: n.vsr.WantsCopies()}).Append(nil))
-	}
 }
 
 // AppendCopied implements vsr.CopyLister.

@@ -78,20 +78,20 @@ func (n *Node) watchCluster() {
 		t.full = full
 		t.ration.Renew()
 		n.enqueue(sender{numbers: 1}, broker.AppendFull(nil, full))
-		n.hurrySweep(full)
+		n.term.sweep.hurryIf(full)
 	}
 	t.refusing = t.full || len(n.refusedHolders()) > 0
-	n.hurrySweep(t.refusing && !was)
+	n.term.sweep.hurryIf(t.refusing && !was)
 
 	// Records that have been read must not keep anybody from writing, nor a backup from holding the log.
 	// A full disk keeps none by itself. Otherwise the limit goes with the disk budget, which an operator may have changed.
 	limits := n.config.Limits
-	limits.KeepBytes = n.bytesToKeep()
+	limits.KeepBytes = t.backups.bytesToKeep(limits.KeepBytes, n.budget.Spare())
 	if t.refusing || n.health.ReleaseWouldMakeRoom() {
 		limits.KeepBytes = 0
 	}
 	if !t.full && limits.KeepBytes != t.keepBytes {
-		n.hurrySweep(limits.KeepBytes == 0)
+		n.term.sweep.hurryIf(limits.KeepBytes == 0)
 		t.keepBytes = limits.KeepBytes
 		n.enqueue(sender{numbers: 1}, broker.AppendConfigure(nil, limits, broker.FieldKeepBytes))
 	}
@@ -149,12 +149,12 @@ func (n *Node) refusesAny(b *wire.Batch, s *budget.Standing) bool {
 }
 
 // reach returns how near to the oldest record that holds the log a position must be, to count as freeing space.
-func (n *Node) reach() int64 { return budget.Reserve(n.config.DiskBudget) / 8 }
+func (c *Config) reach() int64 { return budget.Reserve(c.DiskBudget) / 8 }
 
 // appraise asks the broker what each command of a batch is worth, and then logs those that are worth their room.
 // A batch that finds the disk far from full is taken as writes would be, but for the commands that need no log.
 func (n *Node) appraise(from *Edge, b *wire.Batch) error {
-	t, kept, reach := n.term, *b, n.reach()
+	t, kept, reach := n.term, *b, n.config.reach()
 	if err := from.addPeek(b); err != nil {
 		return err
 	}
@@ -201,7 +201,7 @@ func (n *Node) logAdmitted(from *Edge, b *wire.Batch, worth []broker.Appraisal) 
 			return true
 		}
 		if t.ration.Admits(&s, cmd, a) {
-			n.notePassed(a)
+			t.sweep.notePassed(a, n.config.reach(), t.refusing)
 			return true
 		}
 		if a.Waning != 0 && !t.full {

@@ -33,7 +33,7 @@ type Edge struct {
 	path        pathTests
 	quiet       quiet
 	revocations wire.Commit // it has those through this commit number
-	recalled    int         // and so many of Node.recalled
+	recalled    int         // and so many of RevocationFeed.recalled
 	behind      bool        // it lacks too many to be sent at once
 
 	queuedBytes int
@@ -71,7 +71,7 @@ func (n *Node) role() role {
 	view, _ := n.vsr.Leading()
 	begun := n.Format() >= wire.OldestFormat && n.clock.IsTold() // so the limits are set, and edges can be given the time
 	return role{
-		view: uint64(view), format: n.Format(), serving: begun && n.serving(), primary: begun && n.term != nil && n.applied.Configured && n.putBack().Seen == 0 && !n.ended(),
+		view: uint64(view), format: n.Format(), serving: begun && n.serving(), primary: begun && n.term != nil && n.applied.Configured && n.history.putBack().Seen == 0 && !n.ended(),
 		full: n.term != nil && n.term.refusing, news: n.applied.news, splits: n.applied.splits.Map.Version(), awaitsBackup: n.awaitsBackup(),
 	}
 }
@@ -80,7 +80,7 @@ func (n *Node) role() role {
 // never to be changed; send must neither wait nor call the node.
 // It refuses an edge that does not speak the cluster's format.
 func (n *Node) Connect(speaks wire.Format, send func(frame []byte)) (*Edge, error) {
-	if err := n.checkFormat(speaks); err != nil {
+	if err := n.formats.check(speaks); err != nil {
 		return nil, err
 	}
 	n.formats.edges[speaks]++
@@ -100,6 +100,27 @@ func (n *Node) Disconnect(e *Edge) {
 		n.formats.edges[e.speaks]--
 	}
 	e.send, e.reads.Send = nil, nil
+}
+
+// Ping takes a ping from an edge. Only a link that pings is sent revocations, so
+// those for reads cost nothing. heard is a commit number through which the edge
+// has them all, or 0.
+func (n *Node) Ping(e *Edge, heard wire.Commit) {
+	first := !e.pinged
+	n.history.noteNumber(heard)
+	e.fitness.notePing()
+	e.pinged = true
+	if first {
+		e.firstHeard = heard
+		n.history.hear(heard)
+	}
+	// A number that this log has skipped, or has yet to reach, may be of another history.
+	if _, skipped := n.applied.skips.Find(heard); !skipped && heard <= n.applied.commit {
+		e.revocations = max(e.revocations, heard)
+	}
+	if first && n.revoked.any() && e.place >= 0 {
+		n.tell(e)
+	}
 }
 
 func (s *edges) remove(e *Edge) {
@@ -141,8 +162,8 @@ func (n *Node) announce() {
 	}
 	for _, e := range s.list {
 		copies := wire.CopyCount{Received: e.copies.received, Wanted: n.vsr.WantsCopies()}
-		if spared := n.tellUnless(e, func(m wire.State) bool { return e.quiet.spares(n.host.Now(), linkNews{m, copies}) }); !spared {
-			n.tellCopyCount(e)
+		if spared := n.tellUnless(e, func(m wire.State) bool { return e.quiet.spares(n.host.Now(), linkNews{m, copies}) }); !spared && n.Format() >= wire.OldestFormat {
+			e.send(copies.Append(nil))
 		}
 		s.reportPathIfDue(n.host.Now(), e)
 	}
@@ -157,7 +178,7 @@ func (n *Node) tellUnless(e *Edge, spare func(wire.State) bool) (spared bool) {
 		return false // the silence makes it connect again, and then it is refused
 	}
 	a, s, now := &n.applied, &n.edges, n.host.Now()
-	if n.tellSplits(e); !n.informed(e) {
+	if n.tellSplits(e); !n.revoked.informed(e) {
 		return false
 	}
 	r := n.role()
@@ -169,7 +190,10 @@ func (n *Node) tellUnless(e *Edge, spare func(wire.State) bool) (spared bool) {
 	if r.serving {
 		m.Replicas, m.Load = uint8(n.config.Replicas), uint8(n.health.Load(n.config.Index))
 		m.Withheld = a.lineage.Withheld
-		m.Leaderless, m.Expired, m.Wills, m.Ready = n.edges.leaderless, a.expiredMQTT, a.dueWills, n.readyFor()
+		m.Leaderless, m.Expired, m.Wills = n.edges.leaderless, a.expiredMQTT, a.dueWills
+		if n.term != nil {
+			m.Ready = n.formats.readyFor()
+		}
 	}
 	if count := n.clock.Told(); r.serving {
 		m.Clock, m.Lead, m.Skipped = count.Millis(), n.clock.OverDate().Milliseconds(), uint64(count.Skipped.Milliseconds())

@@ -27,7 +27,7 @@ func TestAnOlderLogServesNobodyUntilItIsInTheNewest(t *testing.T) {
 	expect(t, "whether it is served", l.state.Serving || l.state.Primary, false)
 
 	for _, n := range c.nodes {
-		n.config.Format = wire.LatestFormat
+		n.formats.newest = wire.LatestFormat
 	}
 	primary.term = nil // as after a restart
 	for end := c.now + time.Second; !l.state.Primary && c.now < end; c.pass(TickInterval) {
@@ -41,10 +41,10 @@ func TestAnOlderLogLeavesNoConnectedReplicaBehind(t *testing.T) {
 	primary := c.nodes[slices.IndexFunc(c.nodes, func(n *Node) bool { return n.term != nil })]
 	l := c.connect(primary)
 	for i, n := range c.nodes {
-		n.config.Format = wire.OldestFormat
-		primary.PeerUp(i, wire.OldestFormat)
+		n.formats.newest = wire.OldestFormat
+		primary.Formats().PeerUp(i, wire.OldestFormat)
 	}
-	primary.config.Format, primary.term = wire.LatestFormat, nil
+	primary.formats.newest, primary.term = wire.LatestFormat, nil
 	for end := c.now + time.Second; !l.state.Primary && c.now < end; {
 		c.pass(TickInterval)
 	}
@@ -59,8 +59,8 @@ func TestAnOlderLogLeavesNoConnectedEdgeBehind(t *testing.T) {
 		t.Fatal(err)
 	}
 	for i, n := range c.nodes {
-		n.config.Format = wire.LatestFormat
-		primary.PeerUp(i, wire.LatestFormat)
+		n.formats.newest = wire.LatestFormat
+		primary.Formats().PeerUp(i, wire.LatestFormat)
 	}
 	primary.term = nil
 	for end := c.now + time.Second; !l.state.Primary && c.now < end; {

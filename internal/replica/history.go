@@ -37,7 +37,7 @@ func (n *Node) coldSkip(head vsr.Header) (numbers wire.Commit, clock uint64) {
 	if !wire.Format(head.Format).Has(rule.SkippedNumbers) {
 		return 0, 0
 	}
-	n.doubt.backupDue = n.host.Now() + backupPatience
+	n.history.backupDue = n.host.Now() + backupPatience
 	timing := n.applied.timing
 	clock = n.clock.Now().Millis()
 	likely := cmp.Or(clock, uint64(max(0, n.Date().Add(timing.Lead).UnixMilli())))
@@ -94,52 +94,41 @@ type LostHistory struct {
 	Seen   wire.Commit // a later one, which a client or an edge has seen
 }
 
-// history is what a node has heard of numbers that its log did not give out.
-type history struct {
-	lost    LostHistory
-	lostAt  time.Duration
-	ahead   wire.Commit // a number that an edge had seen, and this node has yet to reach
-	foreign wire.Commit // the broker's, as last noted
-	skipped wire.Commit // the end of the last skip, likewise
-}
-
 // noteNumber looks at a commit number that an edge or a client has seen.
-func (n *Node) noteNumber(number wire.Commit) {
-	h := &n.history
-	if skip, found := n.applied.skips.Find(number); found {
-		h.lost, h.lostAt = LostHistory{Shared: skip.Sure(), Seen: number}, n.host.Now()
-	} else if number > n.applied.commit && h.ahead == 0 {
+func (h *History) noteNumber(number wire.Commit) {
+	if skip, found := h.log.skips.Find(number); found {
+		h.lost, h.lostAt = LostHistory{Shared: skip.Sure(), Seen: number}, h.now()
+	} else if number > h.log.commit && h.ahead == 0 {
 		h.ahead = number
 	}
 }
 
-// watchHistory follows each job of the apply lane.
-func (n *Node) watchHistory() {
-	h := &n.history
-	if ahead := h.ahead; ahead != 0 && ahead <= n.applied.commit {
+// watch follows each job of the apply lane.
+func (h *History) watch(links []*Edge) {
+	if ahead := h.ahead; ahead != 0 && ahead <= h.log.commit {
 		h.ahead = 0
-		n.noteNumber(ahead)
+		h.noteNumber(ahead)
 	}
-	if skips := n.applied.skips; len(skips) > 0 && skips[len(skips)-1].To != h.skipped {
+	if skips := h.log.skips; len(skips) > 0 && skips[len(skips)-1].To != h.skipped {
 		h.skipped = skips[len(skips)-1].To
-		if now := n.host.Now(); h.skipped > n.doubt.found && n.doubt.backupDue < now { // another node led this cold start, and may fail
-			n.doubt.backupDue = now + backupPatience
+		if now := h.now(); h.skipped > h.found && h.backupDue < now { // another node led this cold start, and may fail
+			h.backupDue = now + backupPatience
 		}
-		for _, e := range n.edges.list {
-			n.doubt.hear(skips, e.firstHeard)
+		for _, e := range links {
+			h.hear(e.firstHeard)
 		}
 	}
-	if n.applied.foreign != h.foreign {
-		h.foreign = n.applied.foreign
-		n.noteNumber(h.foreign)
+	if h.log.foreign != h.foreign {
+		h.foreign = h.log.foreign
+		h.noteNumber(h.foreign)
 	}
 }
 
-// LostHistory returns the latest sign that a client has seen a history which this log
+// Lost returns the latest sign that a client has seen a history which this log
 // lacks. It is zero if there has been none for a day, or an operator has dealt with it.
-func (n *Node) LostHistory() LostHistory {
-	if n.host.Now()-n.history.lostAt > foreignShown || n.history.lost.Seen < n.applied.lineage.Confirmed {
+func (h *History) Lost() LostHistory {
+	if h.now()-h.lostAt > foreignShown || h.lost.Seen < h.log.lineage.Confirmed {
 		return LostHistory{}
 	}
-	return n.history.lost
+	return h.lost
 }

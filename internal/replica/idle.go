@@ -28,37 +28,38 @@ const (
 
 // sweeping is how far a primary means to drive the sweep, in passes as machine counts them.
 type sweeping struct {
+	log *applied
+	now func() time.Duration
+
 	until   uint64
 	hurry   uint64        // through this pass, entries follow each other without a pause
 	hurried time.Duration // when there was last a reason to
 	passed  int64         // the log that readers have let go since then
 }
 
-// hurrySweep has the sweep finish at once, if there is a reason to: each entry takes
+// hurryIf has the sweep finish at once, if there is a reason to: each entry takes
 // it only a few thousand topics further.
-func (n *Node) hurrySweep(reason bool) {
+func (s *sweeping) hurryIf(reason bool) {
 	if reason {
-		n.term.sweep.hurried = n.host.Now()
+		s.hurried = s.now()
 	}
 }
 
 // notePassed is told of each command that is logged for its use. It hurries the sweep at the latest when
 // the readers that are freeing log are halfway to the point at which they would no longer count as holding it.
-func (n *Node) notePassed(a *broker.Appraisal) {
-	s := &n.term.sweep
+func (s *sweeping) notePassed(a *broker.Appraisal, reach int64, refusing bool) {
 	s.passed += a.Passes
-	if a.Passes > 0 && s.passed >= min(hurryPrice*n.applied.passBytes, n.reach()/2) {
+	if a.Passes > 0 && s.passed >= min(hurryPrice*s.log.passBytes, reach/2) {
 		s.passed = 0
-		n.hurrySweep(n.term.refusing)
+		s.hurryIf(refusing)
 	}
 }
 
-// watchSweep decides how far the sweep is to go.
-func (n *Node) watchSweep(now time.Duration) {
-	t, a := n.term, &n.applied
-	s := &t.sweep
-	n.hurrySweep(t.refusing && a.expired)
-	if now-t.commanded < linger {
+// watch decides how far the sweep is to go.
+func (s *sweeping) watch(now, commanded time.Duration, refusing bool) {
+	a := s.log
+	s.hurryIf(refusing && a.expired)
+	if now-commanded < linger {
 		s.until = a.passes + sweepPasses
 	}
 	if now-s.hurried < linger {
@@ -129,7 +130,7 @@ func (n *Node) wantsIdleEntry(now time.Duration) bool {
 	case waited < linger:
 		return false
 	case a.due.Pending && t.ageing.Due(a.due.In):
-		n.hurrySweep(len(a.due.Absent) > 0 && t.ageing.Reaches(a.due.In)) // for what the session releases
+		n.term.sweep.hurryIf(len(a.due.Absent) > 0 && t.ageing.Reaches(a.due.In)) // for what the session releases
 		return true
 	}
 	// A priority credential replaces its own idle session by log time.

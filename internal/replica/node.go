@@ -140,16 +140,15 @@ type Node struct {
 	term      *term // nil unless this node is the primary
 	edges     edges
 	sharing   int // see wire.Sharing; 0 until an edge has said
-	formats   formats
+	formats   FormatGate
 	clock     *clock.Keeper
 	reads     *fetches.Scheduler
 	budget    diskUse
 	counts    Counts
-	history   history
-	doubt     diskDoubt
+	history   History
 	checker   logChecker
 	archivist *archivist
-	recalled  []wire.Revocation // see Recall
+	revoked   RevocationFeed
 }
 
 // Counts are totals since the node started.
@@ -170,20 +169,22 @@ func New(config Config, host Host, disk Disk, found vsr.Recovered) *Node {
 	if config.Wall == nil {
 		n.config.Wall = func() time.Time { return time.Unix(0, int64(host.Now())) }
 	}
+	n.formats = FormatGate{log: &n.applied, now: host.Now, newest: n.config.Format, index: config.Index, replicas: config.Replicas, oneOfSeveral: config.OneOfSeveral}
+	n.history = History{log: &n.applied, now: host.Now, copied: config.OnCopy, found: found.Head.Last}
+	n.revoked = RevocationFeed{log: &n.applied, broker: n.machine.broker, edges: &n.edges, date: n.Date, wall: n.config.Wall}
 	n.archivist = newArchivist(n)
 	n.reads = fetches.New(fetches.Config{
-		EntryBytes: n.config.EntryBytes, CheckpointBytes: n.config.CheckpointBytes, Foreign: n.noteNumber, Allowance: ownDisk{n},
+		EntryBytes: n.config.EntryBytes, CheckpointBytes: n.config.CheckpointBytes, Foreign: n.history.noteNumber, Allowance: ownDisk{n},
 		NewDecoder: func() logread.Decoder { return n.machine.broker.NewDecoder() }, Serving: n.serving, Archive: n.archivist.cache,
 	}, host, disk)
 	n.setApplied(n.machine.report())
 	n.clock = clock.New(clock.Config{Replicas: config.Replicas, Wall: n.config.Wall, Elapsed: n.config.Elapsed, Log: n.loggedTime})
 	n.budget.Read(budget.Reading{Budget: config.DiskBudget})
-	n.doubt.copied, n.config.Copied = config.OnCopy, n.OnCopy
-	n.doubt.found = found.Head.Last
+	n.config.Copied = n.history.OnCopy
 	n.config.Preloaded, n.config.PreloadedBytes = n.machine.adopt(found)
 	n.config.Unchecked, n.checker.began = disk.Unchecked, host.Now()
 	n.config.ColdSkip, n.config.ColdView = n.coldSkip, n.coldView
-	n.config.Deadline, n.config.Clock = broker.Deadline, n.deadlineClock
+	n.config.Deadline, n.config.Clock = broker.Deadline, n.clock.DeadlineClock
 	n.config.CheckpointWaits = n.checkpointWaits
 	n.health = health.New(health.Config{
 		Index: config.Index, Replicas: config.Replicas, Preferred: config.Preferred, LeastRate: cmp.Or(config.ChunkBytes, vsr.MaxChunkBytes) / 2,
@@ -211,7 +212,7 @@ func (n *Node) Tick() {
 	n.checkLog()
 	n.reads.Tick()
 	n.proceed()
-	n.catchUpEdges()
+	n.revoked.tick()
 	n.announceRegularly()
 }
 
@@ -287,7 +288,7 @@ func (n *Node) absorb(report applied) {
 		n.clock.Logged()
 	}
 	n.followLineups()
-	n.watchHistory()
+	n.history.watch(n.edges.list)
 	n.announceChanges() // so that whoever acts on an answer finds every edge up to date
 	for _, p := range report.answered {
 		n.deliver(p)

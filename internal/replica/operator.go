@@ -44,7 +44,7 @@ func (n *Node) Commit(commands []byte, count int, done func(commit wire.Commit, 
 			done(0, ErrNoSpace)
 			return
 		}
-		n.hurrySweep(true) // it may release records
+		n.term.sweep.hurryIf(true) // it may release records
 	}
 	n.commit(sender{numbers: count}, commands, done)
 }
@@ -137,13 +137,13 @@ func (n *Node) Status() Status {
 		Status: n.vsr.Status(), Serving: r.serving, IsPrimary: r.primary, Number: n.applied.commit, Digest: n.applied.digest,
 		DiskUsed: n.budget.Used, DiskFull: n.budget.Full(), Room: n.budget.report, Edges: len(n.edges.list), Work: n.counts,
 	}
-	s.Health, s.Lost = n.health.Status(), n.LostHistory()
-	s.FormatAwaits, s.OldEdgeLinks = n.FormatLaggards()
-	s.OnCopy, s.PutBack, s.Lineage = n.OnCopy(), n.putBack(), n.applied.lineage
+	s.Health, s.Lost = n.health.Status(), n.history.Lost()
+	s.FormatAwaits, s.OldEdgeLinks = n.formats.laggards()
+	s.OnCopy, s.PutBack, s.Lineage = n.history.OnCopy(), n.history.putBack(), n.applied.lineage
 	if s.State == vsr.StateNormal && !s.Serving && s.PutBack.Seen == 0 {
 		s.Reason = "waiting for the primary's first entry, and for its count of the cluster's clock"
 	}
-	s.AwaitsGroups = n.awaitsOthers()
+	s.AwaitsGroups = n.formats.awaitsOthers()
 	if t := n.term; t != nil {
 		s.Refusing, s.Holders = t.refusing, n.refusedHolders()
 		s.OthersRefused, s.PriorityRefused = t.full, t.full && n.standing(0).Overdraft >= budget.PriorityShare

@@ -16,52 +16,62 @@ import (
 //   - An edge or a backup has heard of a commit number that the log has skipped. The primary logs that, and no
 //     replica serves. A client's number would not do, since it may be made up.
 
-// diskDoubt holds those causes at one node, as far as they are not in the log.
-type diskDoubt struct {
+// A History is what a node knows, beyond its log, of whether that log is the one that clients have seen.
+type History struct {
+	log *applied
+	now func() time.Duration
+
 	copied    bool           // until the operator has confirmed the disk, or the replica has rejoined
 	proof     broker.PutBack // the highest that an edge or a backup has brought
 	confirmed wire.Commit    // the operator has told this node to overlook numbers through here
 	found     wire.Commit    // the last number that the disk had when the node started
 	// backupDue, after a cold start, is when this node stops waiting for a following backup. It is 0 once one has been heard.
 	backupDue time.Duration
+
+	lost    LostHistory
+	lostAt  time.Duration
+	ahead   wire.Commit // a number that an edge had seen, and this node has yet to reach
+	foreign wire.Commit // the broker's, as last noted
+	skipped wire.Commit // the end of the last skip, likewise
 }
+
+// History returns the node's.
+func (n *Node) History() *History { return &n.history }
 
 // backupPatience is how long a cold start waits for a following backup, which may have died in the same power cut.
 const backupPatience = 3 * time.Second
 
 // awaitsBackup reports whether edges are to send this primary nothing yet, since a backup may still show that the disks are old.
 func (n *Node) awaitsBackup() bool {
-	return n.term != nil && n.doubt.backupDue != 0 && n.host.Now() < n.doubt.backupDue && len(n.backupsCopied()) > 0
+	return n.term != nil && n.history.backupDue != 0 && n.host.Now() < n.history.backupDue && len(n.term.backups.expected()) > 0
 }
 
 // hear takes a number that an edge had heard of before it connected.
-func (d *diskDoubt) hear(skips wire.Skips, number wire.Commit) {
-	if skip, found := skips.Find(number); found && number > d.proof.Seen {
-		d.proof = broker.PutBack{Shared: skip.Sure(), Seen: number}
+func (h *History) hear(number wire.Commit) {
+	if skip, found := h.log.skips.Find(number); found && number > h.proof.Seen {
+		h.proof = broker.PutBack{Shared: skip.Sure(), Seen: number}
 	}
 }
 
-// stop returns the proof that stops a replica whose log has this lineage. It is zero if there is none.
-func (d *diskDoubt) stop(l *broker.Lineage) broker.PutBack {
-	if l.PutBack.Seen == 0 && d.proof.Seen > max(d.confirmed, l.Confirmed) {
-		return d.proof
+// putBack returns the proof that stops this replica, or zero.
+func (h *History) putBack() broker.PutBack {
+	l := &h.log.lineage
+	if l.PutBack.Seen == 0 && h.proof.Seen > max(h.confirmed, l.Confirmed) {
+		return h.proof
 	}
 	return l.PutBack
 }
 
-// putBack returns the proof that stops this replica, or zero.
-func (n *Node) putBack() broker.PutBack { return n.doubt.stop(&n.applied.lineage) }
-
 // serving reports whether edges may use this replica.
 func (n *Node) serving() bool {
-	return n.vsr.Serving() && n.putBack().Seen == 0 && !n.ended() && !n.applied.newborn
+	return n.vsr.Serving() && n.history.putBack().Seen == 0 && !n.ended() && !n.applied.newborn
 }
 
 // watchDisks runs after each event.
 func (n *Node) watchDisks() {
-	n.doubt.copied = n.doubt.copied && !n.vsr.Serving()
+	n.history.copied = n.history.copied && !n.vsr.Serving()
 	t := n.term
-	if proof := n.putBack(); t != nil && proof.Seen > t.putBack && n.applied.lineage.PutBack.Seen == 0 {
+	if proof := n.history.putBack(); t != nil && proof.Seen > t.putBack && n.applied.lineage.PutBack.Seen == 0 {
 		t.putBack = proof.Seen
 		n.enqueue(sender{numbers: 1}, broker.AppendPutBack(nil, proof))
 	}
@@ -72,25 +82,25 @@ func (n *Node) watchDisks() {
 func (n *Node) HearFromBackup(number wire.Commit) {
 	if skips := n.applied.skips; len(skips) > 0 && number > n.vsr.Status().LastNumber {
 		last := skips[len(skips)-1] // the lost history passed its end too, and the log can record only a number below its own
-		n.doubt.proof = broker.PutBack{Shared: last.Sure(), Seen: last.To}
+		n.history.proof = broker.PutBack{Shared: last.Sure(), Seen: last.To}
 	}
-	n.doubt.hear(n.applied.skips, number)
+	n.history.hear(number)
 	if number != 0 {
-		n.doubt.backupDue = 0
+		n.history.backupDue = 0
 	}
 	n.proceed()
 }
 
 // OnCopy reports that the disk is a copy which no operator has confirmed, and that the replica has yet to rejoin.
-func (n *Node) OnCopy() bool { return n.doubt.copied }
+func (h *History) OnCopy() bool { return h.copied }
 
 // ConfirmDisks records an operator's confirmation that the group's disks are current. Every replica must be told.
 // That covers each start so far, so one edge can stop a group only once after each of them.
 // It calls done as Commit does.
 func (n *Node) ConfirmDisks(done func(err error)) {
 	defer n.proceed()
-	stopped := n.putBack().Seen != 0
-	n.doubt.copied, n.doubt.confirmed = false, n.applied.commit
+	stopped := n.history.putBack().Seen != 0
+	n.history.copied, n.history.confirmed = false, n.applied.commit
 	if t := n.term; t == nil || !stopped {
 		done(nil)
 		return
@@ -99,7 +109,7 @@ func (n *Node) ConfirmDisks(done func(err error)) {
 }
 
 // Lineage is broker.Lineage, as far as the node has applied the log.
-func (n *Node) Lineage() broker.Lineage { return n.applied.lineage }
+func (h *History) Lineage() broker.Lineage { return h.log.lineage }
 
 // Naming is broker.Naming, likewise.
-func (n *Node) Naming() broker.Naming { return n.applied.naming }
+func (h *History) Naming() broker.Naming { return h.log.naming }

@@ -56,7 +56,7 @@ func TestAMajorityOfCopiesWaitsForTheOperator(t *testing.T) {
 	}
 	c.restartAll(majority[1:]...)
 	expect(t, "the servers, with a minority of copies", c.servers(), all)
-	expect(t, "a copy that has rejoined is still one", c.nodes[1].OnCopy(), false)
+	expect(t, "a copy that has rejoined is still one", c.nodes[1].History().OnCopy(), false)
 
 	head := c.nodes[0].Status().Head
 	c.restartAll(majority...)

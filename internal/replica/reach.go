@@ -37,8 +37,8 @@ func (n *Node) noteBatch(e *Edge) {
 }
 
 // linked reports whether an edge reaches this replica. A handshake alone shows nothing.
-func (n *Node) linked() bool {
-	return slices.ContainsFunc(n.edges.list, func(e *Edge) bool { return e.fitness.fit })
+func (s *edges) linked() bool {
+	return slices.ContainsFunc(s.list, func(e *Edge) bool { return e.fitness.fit })
 }
 
 // hearsGateways reports whether what gateways send can get to this primary. Where the edges
@@ -48,5 +48,5 @@ func (n *Node) hearsGateways() bool {
 		return false
 	}
 	// An edge goes on calling a path unfit for a while after it has healed.
-	return n.linked() || slices.ContainsFunc(n.edges.list, func(e *Edge) bool { return e.fitness.lastBatch-e.fitness.firstBatch > blockedLife })
+	return n.edges.linked() || slices.ContainsFunc(n.edges.list, func(e *Edge) bool { return e.fitness.lastBatch-e.fitness.firstBatch > blockedLife })
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
@@ -14,36 +15,29 @@ const (
 	revocationsPerTick = 8192
 )
 
-// Ping takes a ping from an edge. Only a link that pings is sent revocations, so
-// those for reads cost nothing. heard is a commit number through which the edge
-// has them all, or 0.
-func (n *Node) Ping(e *Edge, heard wire.Commit) {
-	first := !e.pinged
-	n.noteNumber(heard)
-	e.fitness.notePing()
-	e.pinged = true
-	if first {
-		e.firstHeard = heard
-		n.doubt.hear(n.applied.skips, heard)
-	}
-	// A number that this log has skipped, or has yet to reach, may be of another history.
-	if _, skipped := n.applied.skips.Find(heard); !skipped && heard <= n.applied.commit {
-		e.revocations = max(e.revocations, heard)
-	}
-	if first && len(n.applied.revocations)+len(n.recalled) > 0 && e.place >= 0 {
-		n.tell(e)
-	}
+// A RevocationFeed answers which certificates are revoked, and keeps every edge told of that.
+type RevocationFeed struct {
+	log        *applied
+	broker     *broker.Broker
+	edges      *edges
+	date, wall func() time.Time
+	recalled   []wire.Revocation // see Recall
 }
 
-// sendRevocations sends an edge up to limit of the revocations that it lacks, and
+// Revocations returns the node's feed. Any goroutine may call it.
+func (n *Node) Revocations() *RevocationFeed { return &n.revoked }
+
+func (f *RevocationFeed) any() bool { return len(f.log.revocations)+len(f.recalled) > 0 }
+
+// send sends an edge up to limit of the revocations that it lacks, and
 // reports whether it now has them all.
-func (n *Node) sendRevocations(e *Edge, limit int) bool {
-	recalled, applied := n.recalled[e.recalled:], n.applied.revocations.After(e.revocations)
+func (f *RevocationFeed) send(e *Edge, limit int) bool {
+	recalled, applied := f.recalled[e.recalled:], f.log.revocations.After(e.revocations)
 	lacking := len(recalled) + len(applied)
 	if lacking == 0 || !e.pinged {
 		return lacking == 0
 	}
-	m, now := wire.Revoked{List: make([]wire.Revocation, min(limit, lacking))}, n.Date()
+	m, now := wire.Revoked{List: make([]wire.Revocation, min(limit, lacking))}, f.date()
 	copied := copy(m.List, recalled)
 	e.recalled += copied
 	for i, v := range applied[:len(m.List)-copied] {
@@ -55,60 +49,60 @@ func (n *Node) sendRevocations(e *Edge, limit int) bool {
 
 // informed sends an edge the revocations that it lacks, if they are few, and
 // reports whether it has them all. A State says that it does.
-func (n *Node) informed(e *Edge) bool {
-	e.behind = len(n.applied.revocations.After(e.revocations))+len(n.recalled)-e.recalled > revocationsAtOnce
-	return !e.behind && n.sendRevocations(e, revocationsAtOnce)
+func (f *RevocationFeed) informed(e *Edge) bool {
+	e.behind = len(f.log.revocations.After(e.revocations))+len(f.recalled)-e.recalled > revocationsAtOnce
+	return !e.behind && f.send(e, revocationsAtOnce)
 }
 
-// catchUpEdges gives each tick's share to the links that lack many revocations.
-func (n *Node) catchUpEdges() {
+// tick gives each tick's share to the links that lack many revocations.
+func (f *RevocationFeed) tick() {
 	var behind []*Edge
-	for _, e := range n.edges.list {
+	for _, e := range f.edges.list {
 		if e.behind && e.pinged {
 			behind = append(behind, e)
 		}
 	}
 	for _, e := range behind {
-		n.sendRevocations(e, 1+revocationsPerTick/len(behind))
+		f.send(e, 1+revocationsPerTick/len(behind))
 	}
 }
 
 // Recall takes revocations that the host knows to be in force, and that the applied log
 // may lack. Edges are sent them like any others.
-func (n *Node) Recall(list []wire.Revocation) { n.recalled = append(n.recalled, list...) }
+func (f *RevocationFeed) Recall(list []wire.Revocation) { f.recalled = append(f.recalled, list...) }
 
 // Recalled returns those that SiftRecalled has left. Any goroutine may read the result.
-func (n *Node) Recalled() []wire.Revocation { return slices.Clip(n.recalled) }
+func (f *RevocationFeed) Recalled() []wire.Revocation { return slices.Clip(f.recalled) }
 
 // SiftRecalled replaces the first count of them by those that the applied log still lacks.
-func (n *Node) SiftRecalled(count int, lacking []wire.Revocation) {
-	n.recalled = slices.Concat(lacking, n.recalled[count:])
-	for _, e := range n.edges.list {
+func (f *RevocationFeed) SiftRecalled(count int, lacking []wire.Revocation) {
+	f.recalled = slices.Concat(lacking, f.recalled[count:])
+	for _, e := range f.edges.list {
 		e.recalled = 0
 	}
 }
 
-// Revocations returns those that the node has applied.
-func (n *Node) Revocations() broker.Revocations { return n.applied.revocations }
+// Applied returns those that the node has applied.
+func (f *RevocationFeed) Applied() broker.Revocations { return f.log.revocations }
 
 // RevokedBefore returns the time before which a name's certificates are revoked, as far as
-// this node has applied the log. Any goroutine may call it.
-func (n *Node) RevokedBefore(key wire.Key) uint64 {
-	return n.machine.broker.RevokedBefore(key, n.config.Wall())
+// the node has applied the log. Any goroutine may call it.
+func (f *RevocationFeed) RevokedBefore(key wire.Key) uint64 {
+	return f.broker.RevokedBefore(key, f.wall())
 }
 
-// Revoked is RevokedBefore for one certificate.
-func (n *Node) Revoked(name string, issued uint64) bool {
-	return issued < n.RevokedBefore(wire.KeyOf(name))
+// Covers is RevokedBefore for one certificate.
+func (f *RevocationFeed) Covers(name string, issued uint64) bool {
+	return issued < f.RevokedBefore(wire.KeyOf(name))
 }
 
-// LastRevocation returns a number that changes with each revocation applied.
-func (n *Node) LastRevocation() wire.Commit {
-	if list := n.applied.revocations; len(list) > 0 {
+// Last returns a number that changes with each revocation applied.
+func (f *RevocationFeed) Last() wire.Commit {
+	if list := f.log.revocations; len(list) > 0 {
 		return list[len(list)-1].Commit
 	}
 	return 0
 }
 
-// Tickets returns what the applied log says of the ticket keys. Revoked never lags behind it.
-func (n *Node) Tickets() broker.Tickets { return n.applied.tickets }
+// Tickets returns what the applied log says of the ticket keys. Covers never lags behind it.
+func (f *RevocationFeed) Tickets() broker.Tickets { return f.log.tickets }

@@ -33,7 +33,7 @@ func (n *Node) Settle(before time.Time) (Settling, error) {
 		return Settling{}, errUnsettled
 	}
 	// The next entry has one of these leads. The next primary's date may be a little behind this one's.
-	date := now - max(n.term.timing.Lead, n.clock.OverDate()) - 2*broker.LeadTolerance
+	date := now - max(n.term.stamps.logged.Lead, n.clock.OverDate()) - 2*broker.LeadTolerance
 	return Settling{time.Unix(0, int64(date)), n.term, n.vsr.Head().Op, n.vsr.AskForBeats()}, nil
 }
 

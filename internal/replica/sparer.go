@@ -55,6 +55,6 @@ func (n *Node) watchSpared(now time.Duration) {
 		t.sparer.watching = false
 	} else if t.sparer.givesUp(now, k, k.Bytes-t.keeper.slack.total, n.applied.Limits.MaxBytes) {
 		n.enqueue(sender{numbers: 1}, broker.AppendStopSparing(nil))
-		n.hurrySweep(true)
+		n.term.sweep.hurryIf(true)
 	}
 }

@@ -25,9 +25,9 @@ type term struct {
 	unlogged    []unlogged // barriers, oldest first
 
 	format   wire.Format   // of the next entry
-	timing   broker.Timing // as of the last entry
 	heldBack time.Duration // when somebody last lacked a newer one
 
+	stamps  stamper
 	began   time.Duration
 	first   vsr.Op // its first entry with a time of its own, or 0
 	reached bool   // a batch has come
@@ -83,13 +83,15 @@ func (n *Node) followView() {
 	if n.term == nil && n.clock.Lead(leading, n.applied.Configured) {
 		n.budget.unwritten = 0 // every earlier proposal is applied or lost
 		now := n.host.Now()
-		n.term = &term{view: view, began: now, full: n.applied.Full, keepBytes: n.applied.Limits.KeepBytes, proposed: now, commanded: now, format: n.termFormat(), timing: n.applied.timing, heldBack: now}
+		n.term = &term{view: view, began: now, full: n.applied.Full, keepBytes: n.applied.Limits.KeepBytes, proposed: now, commanded: now, format: n.formats.termFormat(), heldBack: now}
+		n.term.stamps = stamper{n.clock, n.vsr.Grace, n.applied.timing}
+		n.term.sweep, n.term.backups = sweeping{log: &n.applied, now: n.host.Now}, backupProgress{log: &n.applied, keys: n.config.BackupKeys}
 		n.term.grants.Most, n.term.grants.Pipeline = n.config.EdgeQueueBytes/2, int(n.config.PipelineBytes)
 		for _, e := range n.edges.list {
 			e.share, e.granted, e.shed = nil, wire.Grant{}, nil
 		}
 		if !n.applied.Configured {
-			n.term.format = n.config.Format // a new cluster has nothing to roll back to
+			n.term.format = n.formats.newest // a new cluster has nothing to roll back to
 			n.beginNumbers()
 			n.enqueue(sender{numbers: 1}, broker.AppendFirstLimits(nil, n.config.Limits, n.config.Growth))
 			n.term.keepBytes = n.config.Limits.KeepBytes
@@ -145,7 +147,7 @@ func (n *Node) propose() {
 	now := n.host.Now()
 	for len(t.queue) > 0 && n.vsr.CanPropose() && n.ripe(now) {
 		p := t.queue[0]
-		if !n.mayStamp(p, now) {
+		if !t.stamps.mayStamp(p, now-t.delivered) {
 			p.ripened = true
 			if n.vsr.InFlight() == 0 {
 				n.seal(t.newProposal(now), now)
@@ -157,8 +159,8 @@ func (n *Node) propose() {
 		p.paused, t.joined = min(now-p.begun, n.pause(p)), len(p.senders) > 1
 		n.seal(p, now)
 	}
-	n.watchSweep(now)
-	if n.vsr.InFlight() == 0 && n.vsr.CanPropose() && (n.wantsTimingEntry() || n.wantsIdleEntry(now)) {
+	t.sweep.watch(now, t.commanded, t.refusing)
+	if n.vsr.InFlight() == 0 && n.vsr.CanPropose() && (t.stamps.wantsEntry(t.unapplied == nil) || n.wantsIdleEntry(now)) {
 		n.seal(t.newProposal(now), now)
 	}
 }

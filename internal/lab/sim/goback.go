@@ -164,7 +164,7 @@ func (w *World) primaryLineage() broker.Lineage {
 	var l broker.Lineage
 	w.await(healLimit, func() string {
 		if m := w.primary(); m != nil && m.node.Status().IsPrimary {
-			l = m.node.Lineage()
+			l = m.node.History().Lineage()
 			return ""
 		}
 		return "there is no primary"

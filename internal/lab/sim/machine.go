@@ -150,7 +150,7 @@ func (m *machine) runNode(disk *store.Store, found vsr.Recovered) {
 	last := ""
 	m.every(20*ms, func() {
 		m.node.Tick()
-		m.onCopy = m.onCopy && m.node.OnCopy()
+		m.onCopy = m.onCopy && m.node.History().OnCopy()
 		if err := m.node.Err(); err != nil {
 			m.stopped(err)
 		} else if m.bad && !m.superseded() {
@@ -317,7 +317,7 @@ func (m *machine) step(peer *machine, message vsr.Message, connected bool, speak
 	m.meet(peer)
 	from := peer.index
 	if connected {
-		m.node.PeerUp(from, speaks)
+		m.node.Formats().PeerUp(from, speaks)
 	}
 	m.hear(from, pulse)
 	if vote, ok := message.(*vsr.Vote); ok {

@@ -125,7 +125,7 @@ func (m *machine) refuses(peer *machine) bool {
 }
 
 func (m *machine) shutsOut(index int, issued uint64) bool {
-	return issued < m.book[index] || m.node.Revoked(replicaName(index), issued)
+	return issued < m.book[index] || m.node.Revocations().Covers(replicaName(index), issued)
 }
 
 // find returns the machine at which this one takes a replica to be.

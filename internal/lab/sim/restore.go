@@ -266,4 +266,4 @@ func (o *oracle) extendRestored(e vsr.Entry, digest uint64) {
 	o.learnRestoredRevocations(e)
 }
 
-func warnsOfOldDisks(m *machine) bool { return !m.dead && m.node.LostHistory().Seen != 0 }
+func warnsOfOldDisks(m *machine) bool { return !m.dead && m.node.History().Lost().Seen != 0 }

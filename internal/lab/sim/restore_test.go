@@ -77,7 +77,7 @@ func TestACommandThatARestoreStoresLateHasExpired(t *testing.T) {
 	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		w.restorePause(cast)
-		w.expectExpired(w.primary().since(time.Unix(0, 1)), w.primary().node.ExpiryClock())
+		w.expectExpired(w.primary().since(time.Unix(0, 1)), w.primary().node.Clock().ExpiryClock())
 	})
 }
 

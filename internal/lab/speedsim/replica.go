@@ -129,7 +129,7 @@ func (r *replicaHost) dial(other *replicaHost) {
 		}
 	}
 	peers[other.index] = p
-	p.streams[vsr.ChannelControl][0].send(1, func() { p.node.PeerUp(r.index, wire.LatestFormat) })
+	p.streams[vsr.ChannelControl][0].send(1, func() { p.node.Formats().PeerUp(r.index, wire.LatestFormat) })
 }
 
 // Send implements replica.Host.

@@ -215,3 +215,17 @@ func (k *Keeper) OverDate() time.Duration {
 	}
 	return lead
 }
+
+// ExpiryClock returns the time by which expiries are judged, in milliseconds, or 0 if it is not known.
+func (k *Keeper) ExpiryClock() uint64 {
+	c := k.Told()
+	return uint64((c.Clock - c.Skipped).Milliseconds())
+}
+
+// DeadlineClock is vsr.Config.Clock. While the time is not known, every deadline may have passed.
+func (k *Keeper) DeadlineClock() uint64 {
+	if c := k.Now(); c.Clock != 0 {
+		return c.Millis()
+	}
+	return wire.LastJump
+}

@@ -60,7 +60,7 @@ func (b backend) Revoked(id pki.Identity) bool {
 func (b backend) Revocations(_ context.Context, names []string) (admin.Revoked, error) {
 	return served(b, func(state *broker.Broker) (has admin.Revoked) {
 		for _, name := range names {
-			has.Before = append(has.Before, b.node.RevokedBefore(wire.KeyOf(name)))
+			has.Before = append(has.Before, b.node.Revocations().RevokedBefore(wire.KeyOf(name)))
 			if state.Unnamed(name) {
 				has.Unnamed = append(has.Unnamed, name)
 			}

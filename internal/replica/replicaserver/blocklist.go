@@ -39,7 +39,7 @@ func (s *server) saveBlocklist(ctx context.Context) {
 	var taken wire.Commit
 	for {
 		var applied broker.Revocations
-		s.enter(func() { applied = s.node.Revocations().After(taken) })
+		s.enter(func() { applied = s.node.Revocations().Applied().After(taken) })
 		if len(applied) > 0 {
 			taken = applied[len(applied)-1].Commit
 		}
@@ -68,16 +68,16 @@ func (s *server) mendLog(ctx context.Context) {
 		var leads bool
 		var limit uint64
 		s.enter(func() {
-			if len(s.node.Recalled()) == 0 {
+			if len(s.node.Revocations().Recalled()) == 0 {
 				return
 			}
 			if status := s.node.Status(); status.Serving {
-				recalled, leads, limit = s.node.Recalled(), status.IsPrimary, uint64(s.node.Date().UnixNano())
+				recalled, leads, limit = s.node.Revocations().Recalled(), status.IsPrimary, uint64(s.node.Date().UnixNano())
 			}
 		})
-		lacking := slices.DeleteFunc(slices.Clone(recalled), func(r wire.Revocation) bool { return r.IssuedBefore <= s.node.RevokedBefore(r.Key) })
+		lacking := slices.DeleteFunc(slices.Clone(recalled), func(r wire.Revocation) bool { return r.IssuedBefore <= s.node.Revocations().RevokedBefore(r.Key) })
 		if len(lacking) < len(recalled) {
-			s.enter(func() { s.node.SiftRecalled(len(recalled), lacking) })
+			s.enter(func() { s.node.Revocations().SiftRecalled(len(recalled), lacking) })
 		}
 		// The log would refuse one that the cluster's date has not reached. It is in force all the same.
 		due := slices.DeleteFunc(lacking, func(r wire.Revocation) bool { return r.IssuedBefore > limit })
@@ -147,7 +147,7 @@ func (s *server) learnRevocations(c *conn, r *route) error {
 		}
 		s.enter(func() {
 			if news := s.revocations.list.Add(m.List); len(news) > 0 {
-				s.node.Recall(news)
+				s.node.Revocations().Recall(news)
 				s.shutOutRevoked()
 			}
 		})

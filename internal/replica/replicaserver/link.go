@@ -71,7 +71,7 @@ func (s *server) hearOfGroups(frame wire.Frame) (err error) {
 			s.enter(func() { s.node.ShareMachines(int(sharing.Groups)) })
 		}
 	} else if err = others.Decode(frame.Body()); err == nil {
-		s.enter(func() { s.node.HearOfOthers(others.Ready) })
+		s.enter(func() { s.node.Formats().HearOfOthers(others.Ready) })
 	}
 	return err
 }

@@ -106,7 +106,7 @@ func (h host) State() (state moving.State) {
 func (h host) name(replica int) string { return pki.ReplicaNameIn(h.config.Group(), replica) }
 
 func (h host) IsShutOut(replica int, since uint64) bool {
-	return h.node.Revoked(h.name(replica), since-1) || h.book.Residence(replica).Since >= since
+	return h.node.Revocations().Covers(h.name(replica), since-1) || h.book.Residence(replica).Since >= since
 }
 
 func (h host) CheckOthers(ctx context.Context, but int, ready []int) error {
@@ -158,8 +158,8 @@ func (h host) movePlans(d directory.Directory) (plans []admin.MovePlan) {
 		if to.Since <= h.book.Residence(replica).Since {
 			continue
 		}
-		replaced := h.node.Revoked(name, to.Since)
-		calledOff := h.node.Revoked(admin.MovesOf(name), to.Since) && !h.IsShutOut(replica, to.Since)
+		replaced := h.node.Revocations().Covers(name, to.Since)
+		calledOff := h.node.Revocations().Covers(admin.MovesOf(name), to.Since) && !h.IsShutOut(replica, to.Since)
 		plans = append(plans, admin.MovePlan{Index: replica, Residence: to, CalledOff: calledOff || replaced})
 	}
 	return plans
@@ -167,7 +167,7 @@ func (h host) movePlans(d directory.Directory) (plans []admin.MovePlan) {
 
 // checkStillWanted fails if a move was called off, or if its take-over would not shut the old machine out. The caller holds the node.
 func (h host) checkStillWanted(replica int, since uint64) error {
-	if h.node.Revoked(admin.MovesOf(h.name(replica)), since) {
+	if h.node.Revocations().Covers(admin.MovesOf(h.name(replica)), since) {
 		return errors.New("this move was called off, so stop this machine")
 	}
 	var issued uint64

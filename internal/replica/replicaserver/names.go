@@ -42,7 +42,7 @@ func (s *server) openNames() {
 
 // watchNames follows each event.
 func (s *server) watchNames() {
-	if naming := s.node.Naming(); naming != s.names.seen {
+	if naming := s.node.History().Naming(); naming != s.names.seen {
 		s.names.seen = naming
 		signal(s.names.unsaved)
 	}

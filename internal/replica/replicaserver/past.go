@@ -37,7 +37,7 @@ func (s *server) markOriginal() error {
 
 // watchPast follows each event.
 func (s *server) watchPast() {
-	if !s.past.known && !s.node.OnCopy() {
+	if !s.past.known && !s.node.History().OnCopy() {
 		s.past.known = true
 		close(s.past.current)
 	}

@@ -154,7 +154,7 @@ func (s *server) servePeer(ctx context.Context, c *conn) error {
 		}
 		r.in = c
 		if r.channel == vsr.ChannelControl {
-			s.node.PeerUp(r.peer, c.speaks)
+			s.node.Formats().PeerUp(r.peer, c.speaks)
 		}
 	})
 	if r.out.Load() == nil {

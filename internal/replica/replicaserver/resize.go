@@ -200,7 +200,7 @@ func (s *server) revokeLineups(ctx context.Context) {
 			}
 			for number := range lineups.Given + 1 {
 				name := pki.LineupName(s.config.Group(), int(number))
-				if number != lineups.Current.Number && (number == 0 || number != lineups.Next.Number) && s.node.RevokedBefore(wire.KeyOf(name)) == 0 {
+				if number != lineups.Current.Number && (number == 0 || number != lineups.Next.Number) && s.node.Revocations().RevokedBefore(wire.KeyOf(name)) == 0 {
 					commands, count = broker.AppendRevoke(commands, name, uint64(s.node.Date().UnixNano())), count+1
 				}
 			}

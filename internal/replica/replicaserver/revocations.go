@@ -32,7 +32,7 @@ type revocations struct {
 
 // watchRevocations is called with the node's lock held, after each event.
 func (s *server) watchRevocations() {
-	if last := s.node.LastRevocation(); last != s.revocations.last {
+	if last := s.node.Revocations().Last(); last != s.revocations.last {
 		s.revocations.last = last
 		signal(s.revocations.unsaved)
 		s.shutOutRevoked()
@@ -43,7 +43,7 @@ func (r *revocations) revoked(id pki.Identity) bool {
 	return id.IsRevokedIn(func(name string) uint64 {
 		before := r.list.RevokedBefore(name)
 		if r.node != nil {
-			before = max(before, r.node.RevokedBefore(wire.KeyOf(name)))
+			before = max(before, r.node.Revocations().RevokedBefore(wire.KeyOf(name)))
 		}
 		return before
 	})

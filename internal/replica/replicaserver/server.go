@@ -281,7 +281,7 @@ func (s *server) makeNode(life context.Context, disk *store.Store, found vsr.Rec
 	s.openNames()
 	s.node = replica.New(node, s, disk, found)
 	s.revocations.node, s.carrier = s.node, newCarrier(s)
-	s.node.Recall(s.revocations.list.All())
+	s.node.Revocations().Recall(s.revocations.list.All())
 	s.loadLockedKeys()
 }
 

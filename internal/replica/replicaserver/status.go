@@ -68,7 +68,7 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 		s.Log.PinnedByConsumer, s.Log.PinnedByTopic = stats.Pin.Consumer, stats.Pin.Topic
 		s.Log.PinnedByFollowed = stats.Pin.Followed
 	}
-	b.enter(func() { s.RevocationsUnsaved = b.revocations.saved.Load() < uint64(b.node.LastRevocation()) })
+	b.enter(func() { s.RevocationsUnsaved = b.revocations.saved.Load() < uint64(b.node.Revocations().Last()) })
 	s.SaveErrors = saveErrors(&b.revocations.failure, &b.names.failure)
 	b.describeCopies(&s)
 	s.ForgetfulMQTT, s.Capacity = forgetful, b.describeCapacity(&stats)

@@ -27,8 +27,8 @@ func (s *server) tradeKeys(c *conn, out *sendQueue, frame wire.Frame) (err error
 			return
 		}
 		now := uint32(s.node.Date().Unix())
-		ring := s.ticketKeys.InEpoch(uint64(s.node.Tickets().Epoch)).Merge(now, theirs)
-		ring.Use = s.node.Tickets().Use
+		ring := s.ticketKeys.InEpoch(uint64(s.node.Revocations().Tickets().Epoch)).Merge(now, theirs)
+		ring.Use = s.node.Revocations().Tickets().Use
 		if s.node.Status().IsPrimary && s.config.Group().Index == 0 && s.node.Format() >= wire.OldestFormat {
 			ring = ring.Draw(now, func(b []byte) { rand.Read(b) })
 		}

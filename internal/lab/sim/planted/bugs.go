@@ -184,7 +184,7 @@ var bugs = append(clockBugs, []bug{
 	},
 	{
 		"the format is raised before every replica understands it", "internal/replica/format.go",
-		"len(replicas)+edgeLinks > 0 || n.awaitsOthers()", "len(replicas)+edgeLinks > 1 || n.awaitsOthers()",
+		"len(replicas)+edgeLinks > 0 || n.formats.awaitsOthers()", "len(replicas)+edgeLinks > 1 || n.formats.awaitsOthers()",
 	},
 	{
 		"a group with an old replica says that it is ready for the new format", "internal/replica/format.go",

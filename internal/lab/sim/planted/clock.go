@@ -16,9 +16,9 @@ var clockBugs = []bug{
 	{"clock: records are dated by the primary's own clock", dateFile, "	slices.Sort(origins)\n", "	origins = slices.Clip(origins[:1])\n"},
 	{"clock: a replica settles on a date from readings that have waited", dateFile, "wasStale := c.ran < readingSpan &&", "wasStale := false &&"},
 	{"clock: one wrong wall clock decides the date of a replica that is left alone", dateFile, "case c.anchored && !m.majority:", "case false:"},
-	{"clock: a lead that has yet to be applied is forgotten", stampFile, "AppendTiming(p.buf, t.timing, wanted)", "AppendTiming(p.buf, n.applied.timing, wanted)"},
-	{"clock: a deadline does not count the time without a quorum", stampFile, "now-t.delivered <= quorumSeen &&", "now >= 0 &&"},
-	{"clock: the grace has no bound", stampFile, "n.vsr.Grace()-wire.MaxGrace", "n.vsr.Grace()-time.Hour"},
+	{"clock: a lead that has yet to be applied is forgotten", stampFile, "AppendTiming(p.buf, t.stamps.logged, wanted)", "AppendTiming(p.buf, n.applied.timing, wanted)"},
+	{"clock: a deadline does not count the time without a quorum", stampFile, "sinceApplied <= quorumSeen &&", "sinceApplied >= 0 &&"},
+	{"clock: the grace has no bound", stampFile, "s.grace()-wire.MaxGrace", "s.grace()-time.Hour"},
 	{"clock: a write runs past its deadline", "internal/replica/dates/timing.go", "now, t := uint64(c.entry.Clock.UnixMilli()), &c.timing", "now, t := uint64(c.entry.Clock.UnixMilli())-100, &c.timing"},
 	{"clock: a deadline that a jump has ended is called late", "internal/replica/dates/timing.go", "if deadline < t.countedFrom || deadline > c.furthestDeadline(now) || now >= wire.LastJump {", "if  deadline > c.furthestDeadline(now) || now >= wire.LastJump {"},
 }

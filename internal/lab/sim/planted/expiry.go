@@ -19,5 +19,5 @@ var expiryBugs = []bug{
 	{"expiry: a life begins again when its write is repeated", gatewayExpiry, "c.clock.skipped + w.ExpiresAt)", "c.clock.skipped + max(w.ExpiresAt, now+time.Second))"},
 	{"expiry: a writer stamps by the clock for deadlines", gatewayExpiry, " - c.clock.skipped + w.ExpiresAt)", " + w.ExpiresAt)"},
 	{"expiry: an outbox keeps the clock for deadlines", "internal/gateway/deadline.go", "k.originAt(now) - k.skipped", "k.originAt(now)"},
-	{"expiry: a barrier gives the clock for deadlines", "internal/replica/barrier.go", "clock := n.ExpiryClock()", "clock := n.clock.Told().Millis()"},
+	{"expiry: a barrier gives the clock for deadlines", "internal/replica/barrier.go", "clock := n.clock.ExpiryClock()", "clock := n.clock.Told().Millis()"},
 }

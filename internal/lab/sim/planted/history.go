@@ -12,7 +12,7 @@ var historyBugs = []bug{
 	{"history: a skip depends on the copy", "internal/replica/history.go", "numbersPerMilli, dated)", "numbersPerMilli, 0)"},
 	{"history: a salvage shares a deposed primary's numbers", "internal/ops/salvage/transplant.go", "e.Op <= found.Head.Commit", "true"},
 	{"history: a cold start relies on copies", vsrDir + "membership.go", "r.cfg.Copied == nil || !r.cfg.Copied()", "true"},
-	{"history: an edge's proof stops nothing", putBack, "found && number > d.proof.Seen", "found && false"},
+	{"history: an edge's proof stops nothing", putBack, "found && number > h.proof.Seen", "found && false"},
 	{"history: a stop is not logged", putBack, "proof.Seen > t.putBack", "false"},
 	{"history: a confirmation is not logged", putBack, "t == nil || !stopped", "t == nil || stopped || !stopped"},
 	{"history: an unfinished restore releases records", "internal/replica/lineage/lineage.go", "func (l *Summary) Frozen() bool { return l.Unfinished || l.PutBack.Seen != 0 }", "func (l *Summary) Frozen() bool { return l.PutBack.Seen != 0 }"},
