@@ -43,7 +43,7 @@ The price: a replica's disk and read access to the store open the archive. Older
 
 **Claims go by group and op, and not by chain.** The first design listed the chains that the state used. But a paused backup process can offer a volume of an old chain late, while its successor is pruning that chain. Any volume that the group accepts ends above the floor. So the group claims all of its objects from there on, and a name carries its group. The catalog does not list volumes: it is stored each second, and thirty days have 5,800.
 
-**A store is remembered under each of its URLs.** A backup process that reached it by another path would otherwise hear of no claim, and delete the archive.
+**Claims name no store.** At first a backup heard only of the claims on its own URL, and its catalog remembered each URL by which it was known. Now every backup hears them all: see [below](#every-backup-is-whole).
 
 **The primary proves, and a majority vouches.** If every replica read each volume back, the store would be read five times. But a folder that only one machine has would pass a proof by the primary alone. So each replica reads the head, and names it in its beats.
 
@@ -58,6 +58,24 @@ The price: a replica's disk and read access to the store open the archive. Older
 **A hold is deleted by hand.** The old cluster's backup cannot know whether a successor was a rehearsal, and the successor may have no right to write there.
 
 **A salvage across a hole is refused while the archive has records.** It gets past a hole by copying all unread records below it into the log, and those may be terabytes.
+
+## Every backup is whole
+
+A restore from a second backup gave none of 26,200 unread records. The same gap lay in a restored cluster's own backup, and in the new store after `--archive` had changed.
+
+**Every backup claims the archived entries, and keeps its own volumes of them.** A following one has those anyway, so it downloads nothing and stores nothing twice. One that begins later copies them through a replica, beside its rounds. A restore then logs *relistings*, which replace each listed volume by parts of this store's.
+
+| rejected | why |
+|---|---|
+| A hold in the archive's store, and `verify` reads that too | A second backup is for the day when the first store is gone. |
+| Copy the archive's objects, byte for byte | It needs the keys of two stores in one process, and stores the entries twice. It puts plain records into an encrypted backup. Each proof leaves the newest times incomplete until that volume is copied. |
+| Begin each chain at the floor | A restored cluster with 100 TB would have no backup of new writes for days, and its archive could take nothing meanwhile. |
+| Restore the unread records to the disks | Thirty days do not fit. |
+| A list in the state for each backup | It doubles the state, and puts every backup's keys in the log. |
+
+Two backups close volumes at different entries, so a label may stand for a part of a volume. The reader clips it, since the rest may be pruned, or belong to the history that the restore gave up. Ops alone do not identify entries after a salvage, so the parts are found by following the hash chain back from the old label's sum.
+
+The same command moves a store, and replaces a lost one without a restore. Nobody proves a second backup's index against its entries; `verify` checks its checksums.
 
 ## What the tests found
 

@@ -306,6 +306,35 @@ func TestSplitsRestoresSalvagesAndStandbysShareTheArchive(t *testing.T) {
 	restored.expectReadingsOf("meters/ --name billing", after)
 }
 
+func TestEveryOtherBackupIsWholeWithoutTheArchivesStore(t *testing.T) {
+	key, following, late := filepath.Join(t.TempDir(), "key"), t.TempDir(), t.TempDir()
+	a := startArchiving(t, t.TempDir)
+	public, err := a.withoutFolder("backup", "keygen", key)
+	a.must(err)
+	follow := []string{"backup", "--follow", "--keep", "1s", "--to", following, "--encrypt-to", strings.TrimSpace(public)}
+	end := a.background(follow...)
+	a.awaitBackup(following, "--key", key)
+	west := a.warmStandby(following, "--key", key)
+	a.write(archiveMeters)
+	_ = end(syscall.SIGKILL) // with its open volume
+	a.background(follow...)
+	a.outgrowDisks()
+	a.command([]string{"backup", "--to", late})
+	west.awaitStandby(a.awaitBackup(following, "--key", key))
+	a.must(a.endBackup(syscall.SIGTERM), os.RemoveAll(a.to))
+
+	_, err = a.verifyBackup(late)
+	a.must(err)
+	expectReadings(t, "a replay of the later backup", a.command([]string{"consume", "meters/", "--from", late}), a.readings)
+	a.restoreFrom(late).expectReadingsOf("meters/ --name billing", a.readings)
+	a.restoreFrom(following, "--key", key).expectReadingsOf("meters/ --name billing", a.readings)
+	west.eventually("the standby is promoted", func() error { _, err := west.tryCommand("promote", "--rehearsal"); return err })
+	west.expectReadingsOf("meters/ --name billing", a.readings)
+	a.command([]string{"archive", "switch", "--from", following, "--key", key})
+	a.expectReadingsOf("meters/7/", a.of(7))
+	a.expectReadingsOf("meters/ --name billing", a.readings)
+}
+
 func TestABackupThatStandsByTakesOverOnlyWhenTheOtherHasDied(t *testing.T) {
 	c, to := start(t, local.Options{Replicas: 3, Edges: 1}), t.TempDir()
 	end := c.background("backup", "--follow", "--to", to)

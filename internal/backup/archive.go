@@ -50,6 +50,7 @@ type Archive struct {
 
 	read     atomic.Int64
 	progress progress
+	stocked  *stock // see Archive.stock
 }
 
 // progress counts the entries of the readings of a log that run at the same time.

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"slices"
 
@@ -19,17 +20,19 @@ type archivedLog struct {
 	volumes []archived.Volume
 }
 
-// open looks for a volume in this backup first, since that may have been copied or mounted elsewhere. It may also be another cluster's.
-func (l archivedLog) open(ctx context.Context, v *archived.Volume) (volume.Reader, error) {
-	r, err := volume.Open(&storeSource{ctx: ctx, archive: l.archive}, &v.Label)
-	if !volume.IsDamage(err) || v.Store == l.archive.Store.String() {
-		return r, err
+// open reads a volume where it lies. That is in another store only if this backup has yet to copy it.
+func (l archivedLog) open(ctx context.Context, v *archived.Volume) (_ volume.Reader, err error) {
+	source := &storeSource{ctx: ctx, archive: l.archive}
+	if v.Store != l.archive.Store.String() {
+		if source.store, err = bucket.Open(v.Store); err != nil {
+			return volume.Reader{}, err
+		}
 	}
-	store, err := bucket.Open(v.Store)
-	if err != nil {
-		return r, err
+	r, err := volume.Open(source, &v.Label)
+	if err != nil && source.store != nil {
+		err = fmt.Errorf("the backup has yet to copy the records through commit %d from the archive %s, where %w", v.Commit, v.Store, err)
 	}
-	return volume.Open(&storeSource{ctx: ctx, archive: l.archive, store: store}, &v.Label)
+	return r, err
 }
 
 func (l archivedLog) Read(op vsr.Op, maxBytes int) ([]vsr.Entry, error) {

@@ -31,7 +31,8 @@ type binding struct {
 }
 
 type chainVolume struct {
-	chain int
+	chain  int
+	copies uint64 // the tag of its entries, if they were stored again for it
 	*volume.Binder
 }
 
@@ -66,7 +67,7 @@ func (b *binding) close() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.open != nil {
-		b.closed, b.open = append(b.closed, chainVolume{b.chain, b.open}), nil
+		b.closed, b.open = append(b.closed, chainVolume{chain: b.chain, Binder: b.open}), nil
 	}
 	waiting := 0
 	for i := len(b.closed) - 1; i > 0; i-- {
@@ -109,13 +110,13 @@ func (b *binding) offered(labels []volume.Label) {
 	b.labels = slices.DeleteFunc(b.labels, func(l volume.Label) bool { return slices.Contains(labels, l) })
 }
 
-// from returns the first op of the volumes that are yet to come, or 0 while some that are closed have not been offered.
+// from returns the first op of the volumes that are yet to be stored.
 func (b *binding) from(saved *catalog.Chain) vsr.Op {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	switch {
-	case len(b.closed)+len(b.labels) > 0:
-		return 0
+	case len(b.closed) > 0:
+		return b.closed[0].First
 	case b.open != nil:
 		return b.open.First
 	}

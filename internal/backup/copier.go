@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -50,6 +51,7 @@ type Source interface {
 type Tap interface {
 	State(context.Context) (moving.State, error)
 	Entries(ctx context.Context, from, through vsr.Op, take func([]vsr.Entry) error) error
+	WithArchived(ctx context.Context, from, through vsr.Op, take func([]vsr.Entry) error) error
 	Checkpoint(ctx context.Context, take func(vsr.Chunk) error) (moving.State, error)
 	Close()
 }
@@ -80,8 +82,9 @@ type Copier struct {
 	baseWaits bool        // as of the last round: see catalog.Chain.BaseWaits
 
 	binding     binding
-	volumeBytes int64          // 0 before format 7
-	needs       archived.Needs // as of the last round that succeeded, so a stored catalog has its claims
+	volumeBytes int64                           // 0 before format 7
+	needs       archived.Needs                  // as of the last round that succeeded, so a stored catalog has its claims
+	elsewhere   atomic.Pointer[archived.Claims] // the entries that the group reads from other stores, but for those of volumes to come
 }
 
 type replicaSet struct {
@@ -132,7 +135,7 @@ func (c *Copier) Round(ctx context.Context) (caughtUp bool, err error) {
 			needs = c.noteClaims(t, &pulse)
 		}
 		if err = cmp.Or(t.save(ctx), err); err == nil {
-			c.needs = needs
+			c.needs, c.report.Uncopied = needs, c.uncopied(t).Entries()
 		}
 	}
 	saved := c.w.Catalog()
@@ -140,7 +143,7 @@ func (c *Copier) Round(ctx context.Context) (caughtUp bool, err error) {
 	if gap := saved.SinceStart().Gap(c.group); !gap.From.IsZero() {
 		c.report.GapFrom, c.report.GapTo = gap.From, cmp.Or(gap.Through, pulse.Date, c.report.GapTo)
 	}
-	c.report.Missing = c.w.missingOf(c.group)
+	c.report.Missing = c.w.losses.of(c.group)
 	if c.report.Trouble = ""; err != nil {
 		c.report.Trouble = err.Error()
 		c.Close() // the replicas may have moved
@@ -278,7 +281,7 @@ func (c *Copier) copyLog(ctx context.Context, t *term, pulse *admin.Pulse) error
 		return err
 	}
 	t.change(func(all *catalog.Catalog) {
-		all.Begin(c.group, c.tapped.history, catalog.Sighting{Applied: state.Applied, Keep: state.Keep}, state.Checkpoint)
+		all.Begin(c.group, c.tapped.history, sightingOf(&state), state.Checkpoint)
 	})
 	if err := t.save(ctx); err != nil { // or a crash could give its number to another chain
 		return err
@@ -318,6 +321,7 @@ func (c *Copier) extend(ctx context.Context, t *term, pulse *admin.Pulse) error 
 		entries := batch.take()
 		storing.Go(func() (err error) {
 			if inBlocks {
+				u.Tag = catalog.NewTag(rand.Uint64(), false)
 				u.packed, err = t.putEntries(ctx, u.Piece, entries)
 			} else {
 				err = t.put(ctx, u.Name(), data)
@@ -415,8 +419,12 @@ func (w *Writer) copyBase(ctx context.Context, chain int, tap Tap) error {
 	}
 	t.change(func(all *catalog.Catalog) {
 		if ch := all.Chain(chain); ch != nil && ch == all.Newest(ch.Group) {
-			ch.AddBase(base, catalog.Sighting{Applied: state.Applied, Keep: state.Keep}, all.Groups[ch.Group].Archive)
+			ch.AddBase(base, sightingOf(&state), all.Groups[ch.Group].Archive)
 		}
 	})
 	return t.save(ctx)
+}
+
+func sightingOf(s *moving.State) catalog.Sighting {
+	return catalog.Sighting{Applied: s.Applied, Keep: s.Keep, Archived: s.Archived}
 }

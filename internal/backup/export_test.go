@@ -38,3 +38,6 @@ func DamageReport(d catalog.Damage) []byte {
 	sealed, _ := bucket.Seal(catalog.DamageName, text)
 	return sealed
 }
+
+// SuspectsLosses reports whether the archive is to be listed before its day.
+func (w *Writer) SuspectsLosses() bool { return w.losses.suspected.Load() }

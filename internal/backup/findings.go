@@ -18,23 +18,27 @@ import (
 // maxDamage bounds the stretches that one check notes for a chain. Further ones are joined to the last.
 const maxDamage = 100
 
+// maxDamagedObjects bounds findings.Archive.
+const maxDamagedObjects = 10_000
+
 // findings are the contents of catalog.DamageName.
 type findings struct {
 	Damage  []catalog.Damage `json:"damage,omitempty"`
 	Facts   []string         `json:"facts,omitempty"`   // the names of those objects
 	Revoked []string         `json:"revoked,omitempty"` // likewise
+	Archive []string         `json:"archive,omitempty"` // the names of damaged objects that volumes may need
 	Dates   []catalog.Dates  `json:"dates,omitempty"`   // of the chains whose times were not confirmed
 }
 
 // Report leaves in the store what Verify has found, for the backup's writer. If that is nothing, it deletes any earlier report.
 func (a *Archive) Report(ctx context.Context, v Verdict) error {
-	if len(v.found.Damage)+len(v.found.Facts)+len(v.found.Revoked)+len(v.found.Dates) == 0 {
+	if len(v.found.Damage)+len(v.found.Facts)+len(v.found.Revoked)+len(v.found.Archive)+len(v.found.Dates) == 0 {
 		if _, err := a.Store.Get(ctx, catalog.DamageName); errors.Is(err, bucket.ErrMissing) {
 			return nil
 		}
 		return a.Store.Delete(ctx, catalog.DamageName)
 	}
-	text, _ := json.Marshal(findings{bounded(v.found.Damage), v.found.Facts, v.found.Revoked, v.found.Dates})
+	text, _ := json.Marshal(findings{bounded(v.found.Damage), v.found.Facts, v.found.Revoked, v.found.Archive[:min(len(v.found.Archive), maxDamagedObjects)], v.found.Dates})
 	sealed, err := bucket.Seal(catalog.DamageName, text)
 	if err != nil {
 		return err
@@ -64,15 +68,22 @@ func (w *Writer) ReadReport(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var found findings
-	text, err := (&Archive{Store: w.store}).get(ctx, catalog.DamageName)
-	if err == nil {
-		err = json.Unmarshal(text, &found)
-	}
-	if err != nil && !IsDamage(err) {
+	found, err := readFindings(ctx, w.store)
+	if err != nil {
 		return err
 	}
+	w.losses.noteDamaged(found.Archive)
 	return t.noteFindings(ctx, catalog.ByReading, found)
+}
+
+func readFindings(ctx context.Context, store bucket.Store) (found findings, _ error) {
+	text, err := (&Archive{Store: store}).get(ctx, catalog.DamageName)
+	if err == nil {
+		err = json.Unmarshal(text, &found)
+	} else if IsDamage(err) {
+		err = nil
+	}
+	return found, err
 }
 
 // FindMissing lists the store, to see that it has every object that the catalog lists.

@@ -143,3 +143,7 @@ func (g *group) Checkpoint(ctx context.Context, take func(vsr.Chunk) error) (mov
 	now, _ := g.State(ctx)
 	return now, err
 }
+
+func (g *group) WithArchived(_ context.Context, from, through vsr.Op, take func([]vsr.Entry) error) error {
+	return take(g.log[from : through+1])
+}

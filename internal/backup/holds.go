@@ -34,8 +34,15 @@ func readHolds(ctx context.Context, store bucket.Store) (map[string]catalog.Hold
 
 // PutHold has a backup keep what one group of another cluster needs of its archive, until somebody deletes the object.
 // A pruning that is under way may not see it, so its caller then checks that something else still claimed all of that.
+//
+// It only ever adds to the group's hold, on which the groups that have split from that one rely too.
 func PutHold(ctx context.Context, store bucket.Store, group int, hold catalog.Hold) error {
 	name := catalog.HoldName(hold.Cluster, group)
+	holds, err := readHolds(ctx, store)
+	if err != nil {
+		return err
+	}
+	hold.Claims = hold.Claims.With(holds[name].Claims...)
 	text, _ := json.Marshal(hold)
 	sealed, err := bucket.Seal(name, text)
 	if err == nil {

@@ -1,10 +1,12 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/backup/catalog"
@@ -12,181 +14,199 @@ import (
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
-// The store has the only copy of the archive, and reading all of that takes too long. So it is listed. The names
+// The store may have the only copy of the archive, and reading all of that takes too long. So it is listed. The names
 // show whether a volume is whole, without any key: its head's says which entries it has, and how many objects of pages.
 
-// ListArchive looks for the objects of the groups' volumes. It reports whether there are any volumes, and whether they are whole.
+// losses are what a writer knows to be missing from the volumes that it has stored.
+type losses struct {
+	suspected atomic.Bool // the store should be listed
+
+	mu      sync.Mutex
+	damaged []string // objects, by the last report of Verify
+	lost    archived.Claims
+	first   map[int]string // describes each group's first missing object
+}
+
+func (l *losses) suspect() { l.suspected.Store(true) }
+
+func (l *losses) noteDamaged(names []string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !slices.Equal(names, l.damaged) {
+		l.damaged = names
+		l.suspect()
+	}
+}
+
+func (l *losses) of(group int) string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.first[group]
+}
+
+func (l *losses) entries() archived.Claims {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.lost
+}
+
+func (l *losses) mended(entries archived.Claim) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.lost = l.lost.Without(entries)
+}
+
+// ListArchive looks for the objects of the volumes that have archived entries. It reports whether there are any, and whether they are whole.
 func (w *Writer) ListArchive(ctx context.Context) (listed, whole bool, _ error) {
-	missing, listed, err := (&Archive{Store: w.store}).missingFromArchive(ctx, w.Catalog())
-	if err == nil {
-		w.missing.Store(&missing)
-	}
-	return listed, len(missing) == 0, err
-}
-
-// missingOf describes the first object that the last listing found missing from a group's archive.
-func (w *Writer) missingOf(group int) string {
-	if missing := w.missing.Load(); missing != nil {
-		return (*missing)[group]
-	}
-	return ""
-}
-
-// missingFromArchive describes, by group, the first object that is missing from the volumes which a catalog or a hold claims. It reports whether there are any.
-func (a *Archive) missingFromArchive(ctx context.Context, before *catalog.Catalog) (missing map[int]string, listed bool, _ error) {
-	bounded := func(g catalog.Group) []archived.Claim { // the others stand for volumes that are yet to come
-		return slices.DeleteFunc(slices.Clone(g.Archive.Claims), func(c archived.Claim) bool { return c.Last == 0 })
-	}
-	fixed, err := a.fixedClaims(ctx, before)
-	if err != nil || len(fixed) == 0 && !slices.ContainsFunc(before.Groups, func(g catalog.Group) bool { return len(bounded(g)) > 0 }) {
-		return nil, false, err
-	}
-	found, err := listVolumes(ctx, a.Store, true)
+	l, all := &w.losses, w.Catalog()
+	l.mu.Lock()
+	store := withoutObjects{w.store, slices.Concat(l.damaged, all.Unsound)}
+	l.mu.Unlock()
+	found, lost, err := findLost(ctx, store, all)
 	if err != nil {
-		return nil, true, err
+		return true, false, err
 	}
-	after, err := a.Catalog(ctx)
-	if err != nil {
-		return nil, true, err
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.lost, l.first = lost, map[int]string{}
+	for _, entries := range slices.Backward(lost) {
+		l.first[entries.Group] = found.describeLack(entries)
 	}
-	missing = map[int]string{}
-	for group := range min(len(before.Groups), len(after.Groups)) {
-		for _, was := range bounded(before.Groups[group]) {
-			for _, is := range bounded(after.Groups[group]) { // the rest may have been pruned meanwhile
-				both := archived.Claim{Group: was.Group, First: max(was.First, is.First), Last: min(was.Last, is.Last)}
-				if lacked := found.lacks(both); was.Group == is.Group && lacked != "" {
-					missing[group] = cmp.Or(missing[group], lacked)
-				}
-			}
-		}
-	}
-	still, err := a.fixedClaims(ctx, after)
-	checked := map[int]vsr.Op{} // by group, since those of bases overlap
-	for _, claim := range fixed {
-		if slices.Contains(still, claim) && missing[claim.Group] == "" {
-			claim.First, checked[claim.Group] = max(claim.First, checked[claim.Group]+1), max(claim.Last, checked[claim.Group])
-			if lacked := found.lacks(claim); lacked != "" {
-				missing[claim.Group] = lacked + ", which a hold or an earlier time needs"
-			}
-		}
-	}
-	return missing, true, err
+	return found != nil, len(lost) == 0, nil
 }
 
-// fixedClaims returns in order those of a catalog's bases and of the store's holds, which stay as they are until they go.
-func (a *Archive) fixedClaims(ctx context.Context, all *catalog.Catalog) (claims []archived.Claim, _ error) {
-	holds, err := readHolds(ctx, a.Store)
-	if err != nil && !IsDamage(err) { // which pruning and verify report
-		return nil, err
-	}
-	for _, hold := range holds {
-		claims = append(claims, hold.Claims...)
-	}
-	for i := range all.Chains {
-		for _, base := range all.Chains[i].Bases {
-			claims = append(claims, base.Claims...)
+// findLost lists a store, unless its catalog needs no volume. It returns the entries that have lost theirs.
+func findLost(ctx context.Context, store bucket.Store, before *catalog.Catalog) (*stock, archived.Claims, error) {
+	owedBy := func(all *catalog.Catalog) (archived.Claims, error) {
+		holds, err := readHolds(ctx, store)
+		if IsDamage(err) { // which pruning and verify report
+			err = nil
 		}
+		return all.Owed(slices.Collect(maps.Values(holds))...), err
 	}
-	slices.SortFunc(claims, func(x, y archived.Claim) int { return cmp.Compare(x.First, y.First) })
-	return slices.DeleteFunc(claims, func(c archived.Claim) bool { return c.Last == 0 }), nil
+	owed, err := owedBy(before)
+	if err != nil || len(owed) == 0 {
+		return nil, nil, err
+	}
+	found, err := listVolumes(ctx, store, true)
+	if err != nil {
+		return nil, nil, err
+	}
+	after, _, err := readCatalog(ctx, store)
+	if err != nil {
+		return nil, nil, err
+	}
+	still, err := owedBy(after) // the rest may have been pruned meanwhile
+	return found, owed.Within(still...).Without(found.sound()...), err
 }
 
 // LackedHeads describes the first stretch of some claims for which a store has no volume, or returns nothing. It lists only the heads.
-func LackedHeads(ctx context.Context, store bucket.Store, claims []archived.Claim) (lacked string, _ error) {
+func LackedHeads(ctx context.Context, store bucket.Store, claims archived.Claims) (lacked string, _ error) {
 	found, err := listVolumes(ctx, store, false)
-	for _, claim := range claims {
-		lacked = cmp.Or(lacked, found.lacks(claim))
+	if err != nil {
+		return "", err
+	} else if lacked := claims.Without(found.sound()...); len(lacked) > 0 {
+		return found.describeLack(lacked[0]), nil
 	}
-	return lacked, err
+	return "", nil
 }
+
+// A stock is the volumes that a store has.
+type stock struct{ volumes []listedVolume }
 
 // A listedVolume is a head that a store has.
 type listedVolume struct {
 	catalog.Piece
-	lacks string // describes the first of its other objects that is missing
+	has  archived.Claims // its entries that can be read
+	page string          // the first of its objects of pages that is missing
 }
 
-type listedVolumes []listedVolume
-
-// A span is consecutive ops.
-type span struct{ first, last vsr.Op }
-
 // listVolumes lists the heads, and with deep all other objects too.
-func listVolumes(ctx context.Context, store bucket.Store, deep bool) (volumes listedVolumes, _ error) {
+func listVolumes(ctx context.Context, store bucket.Store, deep bool) (*stock, error) {
 	type shelf struct {
-		prefix string
-		chain  int
+		chain, group int
+		tag          uint64 // of copies, and 0 for the log
 	}
-	entries, pages := map[shelf][]span{}, map[catalog.Piece]bool{}
+	shelfOf := func(p catalog.Piece) shelf {
+		if !p.Copied() {
+			p.Tag = 0
+		}
+		return shelf{p.Chain, p.Group, p.Tag}
+	}
+	s, entries, pages := new(stock), map[shelf]archived.Claims{}, map[catalog.Piece]bool{}
 	for _, prefix := range catalog.PiecePrefixes {
 		for name, err := range store.List(ctx, prefix, "") {
 			p, ok := catalog.ParsePiece(name)
+			own := archived.Claim{Group: p.Group, First: p.First, Last: p.Last}
 			switch {
 			case err != nil:
 				return nil, err
 			case !ok || p.Tag == 0:
 			case prefix == catalog.VolumePrefix:
-				volumes = append(volumes, listedVolume{Piece: p})
+				s.volumes = append(s.volumes, listedVolume{Piece: p, has: archived.Claims{own}})
 			case prefix == catalog.PagesPrefix:
-				p.Tag = 0
 				pages[p] = true
 			default:
-				entries[shelf{prefix, p.Chain}] = joined(entries[shelf{prefix, p.Chain}], span{p.First, p.Last})
+				entries[shelfOf(p)] = joined(entries[shelfOf(p)], own)
 			}
 		}
 		if !deep { // the heads come first
-			return volumes, nil
+			return s, nil
 		}
 	}
-	for i := range volumes {
-		v := &volumes[i]
-		inLog, inCopies := firstLacked(entries[shelf{catalog.LogPrefix, v.Chain}], v.Piece), firstLacked(entries[shelf{catalog.CopyPrefix, v.Chain}], v.Piece)
-		if op := max(inLog, inCopies); op <= v.Last {
-			_, after := catalog.PiecesFrom(v.Chain, op)
-			v.lacks = fmt.Sprintf("the object with entry %d, whose name is %s-* or soon after that, or likewise under %s", op, after, catalog.CopyPrefix)
-		}
+	for i := range s.volumes {
+		v := &s.volumes[i]
+		v.has = v.has.Within(entries[shelfOf(v.Piece)]...)
 		for number := range v.Latest.UnixMilli() {
-			if page := (catalog.Piece{Prefix: catalog.PagesPrefix, Chain: v.Chain, First: v.First, Last: v.Last, Group: v.Group}).Numbered(number); !pages[page] {
-				v.lacks = page.Name() + "-*"
+			if page := (catalog.Piece{Prefix: catalog.PagesPrefix, Chain: v.Chain, First: v.First, Last: v.Last, Group: v.Group, Tag: v.Tag}).Numbered(number); !pages[page] {
+				v.has, v.page = nil, page.Name()
 			}
 		}
 	}
-	return volumes, nil
+	return s, nil
 }
 
-// joined adds a span that ends no earlier than the others.
-func joined(spans []span, next span) []span {
-	for ; len(spans) > 0 && spans[len(spans)-1].last+1 >= next.first; spans = spans[:len(spans)-1] {
-		next.first = min(next.first, spans[len(spans)-1].first)
+// joined adds entries that end no earlier than the others.
+func joined(all archived.Claims, next archived.Claim) archived.Claims {
+	for ; len(all) > 0 && all[len(all)-1].Last+1 >= next.First; all = all[:len(all)-1] {
+		next.First = min(next.First, all[len(all)-1].First)
 	}
-	return append(spans, next)
+	return append(all, next)
 }
 
-// firstLacked returns the first op of a volume that no span has, or one after the volume.
-func firstLacked(spans []span, of catalog.Piece) vsr.Op {
-	for _, s := range spans {
-		if s.first <= of.First && of.First <= s.last {
-			return s.last + 1
-		}
+// sound returns the entries that can be read from some volume.
+func (s *stock) sound() (all archived.Claims) {
+	if s == nil {
+		return nil
 	}
-	return of.First
+	for i := range s.volumes {
+		all = append(all, s.volumes[i].has...)
+	}
+	return all.With()
 }
 
-// lacks describes the first object that is missing from the volumes which cover a claim, or returns nothing.
-func (volumes listedVolumes) lacks(claim archived.Claim) string {
-	for op := claim.First; op <= claim.Last; {
-		reached, why := op, fmt.Sprintf("the object under %s whose volume has entry %d of group %d", catalog.VolumePrefix, op, claim.Group)
-		for i := range volumes {
-			if v := &volumes[i]; v.Group == claim.Group && v.First <= op && op <= v.Last && v.lacks == "" {
-				reached = max(reached, v.Last+1)
-			} else if v.Group == claim.Group && v.First <= op && op <= v.Last {
-				why = v.lacks
-			}
+// around returns the volumes of a group that have an op, if they are whole.
+func (s *stock) around(group int, op vsr.Op) (volumes []*listedVolume) {
+	for i := range s.volumes {
+		if v := &s.volumes[i]; v.Group == group && v.First <= op && op <= v.Last {
+			volumes = append(volumes, v)
 		}
-		if reached == op {
-			return why
-		}
-		op = reached
 	}
-	return ""
+	return volumes
+}
+
+// describeLack names the object that is missing for the first of some entries.
+func (s *stock) describeLack(lacked archived.Claim) string {
+	volumes := s.around(lacked.Group, lacked.First)
+	if len(volumes) == 0 {
+		return fmt.Sprintf("the object under %s whose volume has entry %d of group %d", catalog.VolumePrefix, lacked.First, lacked.Group)
+	} else if volumes[0].page != "" {
+		return volumes[0].page
+	}
+	prefix := catalog.LogPrefix
+	if volumes[0].Copied() {
+		prefix = catalog.CopyPrefix
+	}
+	_, after := catalog.ObjectsFrom(prefix, volumes[0].Chain, lacked.First)
+	return fmt.Sprintf("the object with entry %d, whose name is %s-* or soon after that", lacked.First, after)
 }

@@ -138,9 +138,15 @@ func (a *Archive) replayHeld(ctx context.Context, m *wire.Map, s stretch, keptTh
 		b.Records = slices.DeleteFunc(b.Records, func(r wire.Record) bool { return !own.Serves(r.Commit, r.Credential, r.Topic) })
 		return give(b)
 	}
-	log, floor := archivedLog{chainLog{ctx, a, s.chain}, s.from, state.Archiving().Proved()}, keptThrough
-	if len(log.volumes) > 0 { // the archive has all that lies above the floor
-		floor = min(floor, state.Floor())
+	log, floor := archivedLog{chainLog: chainLog{ctx, a, s.chain}, from: s.from}, keptThrough
+	if archive := state.Archiving(); len(archive.Proved()) > 0 { // the archive has all that lies above the floor
+		first, err := log.Read(s.from, 1)
+		if floor = min(floor, state.Floor()); err == nil {
+			log.volumes, err = a.ownVolumes(ctx, archive.Proved(), archive.Spent, &first[0])
+		}
+		if err != nil {
+			return 0, err
+		}
 	}
 	err = EachKept(state, state.NewReader(log), 0, floor, prefix, giveOwn)
 	last := max(keptThrough, s.inherited)

@@ -80,7 +80,8 @@ func (j Job) Run(ctx context.Context) (*Writer, error) {
 		return nil, err
 	}
 	if !j.Follow {
-		if err := j.insist(ctx, "checking the store", w.ReadReport, w.Scrub, w.FindMissing); err != nil {
+		listArchive := func(ctx context.Context) error { _, _, err := w.ListArchive(ctx); return err }
+		if err := j.insist(ctx, "checking the store", w.ReadReport, w.Scrub, w.FindMissing, listArchive); err != nil {
 			return w, err
 		}
 	}
@@ -134,22 +135,22 @@ func checkerOf(w *Writer) func(context.Context) error {
 	}
 }
 
-// archiveListerOf returns a task that lists the archive once it has a volume, and then daily. While objects are missing it does so as often as it can afford.
+// archiveListerOf returns a task that lists the archive once it has a volume, and then daily. While objects are missing, or there is cause to fear so, it does so as often as it can afford.
 func archiveListerOf(w *Writer) func(context.Context) error {
-	var due time.Time
+	var due, affordable time.Time
 	return func(ctx context.Context) error {
 		began := time.Now()
-		if began.Before(due) {
+		if began.Before(affordable) || !w.losses.suspected.Swap(false) && began.Before(due) {
 			return nil
 		}
 		listed, whole, err := w.ListArchive(ctx)
-		switch {
+		switch affordable = time.Now().Add(10 * time.Since(began)); {
 		case !listed:
 			due = began.Add(tidyPeriod)
 		case err == nil && whole:
 			due = began.Add(archiveListPeriod)
 		default:
-			due = time.Now().Add(10 * time.Since(began))
+			due = affordable
 		}
 		return err
 	}
@@ -188,6 +189,7 @@ func (j Job) copyGroup(ctx context.Context, c *Copier, afterRound func()) error 
 	rounds := j.troubleOf(fmt.Sprint("copying group ", c.group))
 	basing := sideTask{trouble: j.troubleOf(fmt.Sprint("copying a checkpoint of group ", c.group))}
 	binding := sideTask{trouble: j.troubleOf(fmt.Sprint("storing a volume of group ", c.group))}
+	copying := sideTask{trouble: j.troubleOf(fmt.Sprint("copying the archived records of group ", c.group))}
 	var gap time.Time
 	var ending bool // it has caught up, and goes on only until a restore can use its checkpoint, and the groups have a time in common
 	for {
@@ -206,14 +208,15 @@ func (j Job) copyGroup(ctx context.Context, c *Copier, afterRound func()) error 
 		if err == nil && (!ending || !caughtUp) {
 			basing.start(ctx, c.DueBase)
 		}
-		if fatal := binding.collect(ctx, false); fatal != nil {
+		if fatal := cmp.Or(binding.collect(ctx, false), copying.collect(ctx, false)); fatal != nil {
 			return fatal
 		} else if err == nil {
 			binding.start(ctx, c.DueVolumes)
+			copying.start(ctx, c.DueCopies)
 		}
 		last := caughtUp && !j.Follow
 		ending = ending || last
-		done := last && basing.running == nil && !c.baseWaits
+		done := last && basing.running == nil && !c.baseWaits && copying.running == nil && c.report.Uncopied == 0
 		if end, err := j.finish.reach(c.group, done, c.w.Catalog()); end {
 			if err = cmp.Or(err, binding.collect(ctx, true)); err == nil {
 				err = j.insist(ctx, binding.task, c.StoreLastVolume)
@@ -227,7 +230,7 @@ func (j Job) copyGroup(ctx context.Context, c *Copier, afterRound func()) error 
 		case err != nil || caughtUp && j.Follow:
 			// All groups' rounds begin together, so that they share their catalogs.
 			_ = pause(ctx, roundPeriod-time.Duration(began.UnixNano())%roundPeriod-time.Since(began))
-		case done:
+		case done || last && copying.running != nil:
 			_ = pause(ctx, roundPeriod/4)
 		default:
 			_ = pause(ctx, roundPeriod/10)

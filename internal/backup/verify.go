@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/backup/catalog"
+	"corvale.example/harrowgate/internal/replica/archived"
 )
 
 // A Verdict is what reading a whole backup has shown.
@@ -18,7 +20,7 @@ type Verdict struct {
 	Cluster string   `json:"cluster"`
 	Bytes   int64    `json:"bytes"`
 	Faults  []string `json:"faults"` // each names an object that is missing or damaged
-	// Unfinished says why there is no time to restore, if damage is not the reason.
+	// Unfinished says why there is no time to restore, or why the newest needs another store, if damage is not the reason.
 	Unfinished string `json:"unfinished,omitempty"`
 	// Times are those that the whole cluster can be restored to, and Groups those of each group.
 	Times  catalog.Spans   `json:"times"`
@@ -76,7 +78,13 @@ func (a *Archive) verify(ctx context.Context, all *catalog.Catalog) (Verdict, er
 		faults = append(faults, found...)
 	}
 	v.Faults = append(v.Faults, a.verifySpares(ctx)...)
-	if err := a.verifyArchive(ctx, all, &v); err != nil {
+	for _, f := range faults {
+		if d, _ := errors.AsType[*DamageError](f.err); errors.Is(d, bucket.ErrDamaged) && strings.HasPrefix(d.Object, catalog.LogPrefix) && len(all.Owed()) > 0 {
+			v.found.Archive = append(v.found.Archive, d.Object)
+		}
+	}
+	sound, lost, err := a.verifyArchive(ctx, all, &v)
+	if err != nil {
 		return v, err
 	}
 	now, err := a.Catalog(ctx)
@@ -98,25 +106,27 @@ func (a *Archive) verify(ctx context.Context, all *catalog.Catalog) (Verdict, er
 	all.SetDamage(catalog.ByListing, nil)
 	all.SetDamage(catalog.ByReading, v.found.Damage)
 	v.found.Damage = slices.DeleteFunc(v.found.Damage, func(d catalog.Damage) bool { return !now.Concerns(d) })
-	v.conclude(all)
+	v.conclude(all, all.WholeTimes(sound, lost))
 	v.Bytes = a.BytesRead() - before
 	return v, nil
 }
 
 // verifyArchive checks the objects that volumes need and no chain lists. Those may be the only copy of unread records.
-func (a *Archive) verifyArchive(ctx context.Context, all *catalog.Catalog, v *Verdict) error {
+// It returns the arguments of Catalog.WholeTimes.
+func (a *Archive) verifyArchive(ctx context.Context, all *catalog.Catalog, v *Verdict) (archived.Claims, map[archived.Claim]time.Time, error) {
 	holds, err := readHolds(ctx, a.Store)
 	if v.Holds = slices.Sorted(maps.Keys(holds)); IsDamage(err) {
 		v.Faults = append(v.Faults, err.Error()+"; nothing is pruned until it is deleted")
 	} else if err != nil {
-		return err
+		return nil, nil, err
 	}
-	keeper := all.Keeper(slices.Collect(maps.Values(holds))...)
+	keeper, owed := all.Keeper(slices.Collect(maps.Values(holds))...), all.Owed()
 	for _, err := range ahead(ctx, func(yield func(func(context.Context) (int, error)) bool) {
 		for _, prefix := range catalog.PiecePrefixes {
 			for name, err := range a.Store.List(ctx, prefix, "") {
 				p, ok := catalog.ParsePiece(name)
-				if ch := all.Chain(p.Chain); err == nil && (!ok || !keeper.Claimed(p) || prefix == catalog.LogPrefix && ch != nil && p.Last >= ch.First) {
+				needed := ok && (keeper.Claimed(p) || p.Tag != 0 && len(owed.Within(archived.Claim{Group: p.Group, First: p.First, Last: p.Last})) > 0)
+				if ch := all.Chain(p.Chain); err == nil && (!needed || prefix == catalog.LogPrefix && ch != nil && p.Last >= ch.First) {
 					continue
 				}
 				if !yield(func(ctx context.Context) (_ int, failure error) {
@@ -130,19 +140,38 @@ func (a *Archive) verifyArchive(ctx context.Context, all *catalog.Catalog, v *Ve
 			}
 		}
 	}) {
-		if errors.Is(err, bucket.ErrDamaged) {
-			v.Faults = append(v.Faults, err.Error()+", and the archive may need it")
-		} else if err != nil && !IsDamage(err) { // one that is missing now has just been pruned
-			return err
+		if d, is := errors.AsType[*DamageError](err); is && errors.Is(d, bucket.ErrDamaged) {
+			v.Faults, v.found.Archive = append(v.Faults, err.Error()+", and the archive may need it"), append(v.found.Archive, d.Object)
+		} else if err != nil && !is { // one that is missing now has just been pruned
+			return nil, nil, err
 		}
 	}
-	missing, _, err := a.missingFromArchive(ctx, all)
-	for group := range all.Groups {
-		if missing[group] != "" {
-			v.Faults = append(v.Faults, "the archive lacks "+missing[group])
+	found, lost, err := findLost(ctx, withoutObjects{a.Store, v.found.Archive}, all)
+	unarchived := map[archived.Claim]time.Time{}
+	for i, entries := range lost {
+		if i == 0 || lost[i-1].Group != entries.Group {
+			v.Faults = append(v.Faults, "the archive lacks "+found.describeLack(entries))
+		}
+		if err == nil {
+			unarchived[entries], err = a.dateBefore(ctx, all, entries)
 		}
 	}
-	return err
+	// What was pruned during the listing is no loss.
+	return all.Owed().Without(lost...).With(found.sound()...), unarchived, err
+}
+
+// dateBefore returns a time through which no state can have archived some entries, since the piece with the first had yet to end.
+func (a *Archive) dateBefore(ctx context.Context, all *catalog.Catalog, entries archived.Claim) (time.Time, error) {
+	for _, ch := range all.Of(entries.Group) {
+		for r, err := range runsOf(ctx, a.Store, ch.Number, max(entries.First, ch.First), min(entries.First, ch.Head)) {
+			if err != nil {
+				return time.Time{}, err
+			} else if r.piece != nil {
+				return r.piece.Latest.Add(-time.Millisecond), nil
+			}
+		}
+	}
+	return time.UnixMilli(0), nil
 }
 
 // verifySpares names the damaged ones of the objects beside the catalog. They may be missing, as in a backup's first minute.
@@ -173,19 +202,23 @@ func (a *Archive) verifyRevoked(ctx context.Context, all *catalog.Catalog) (map[
 	return damage, nil
 }
 
-// conclude takes the times from a catalog that has the damage which was found.
-func (v *Verdict) conclude(all *catalog.Catalog) {
+// conclude takes the times from a catalog that has the damage which was found, and from its WholeTimes.
+func (v *Verdict) conclude(all, whole *catalog.Catalog) {
 	if len(v.found.Facts) > 0 {
 		v.Groups = slices.Repeat([]catalog.Spans{{}}, len(all.Groups))
 		return
 	}
 	for group := range all.Groups {
-		v.Groups = append(v.Groups, append(catalog.Spans{}, all.GroupTimes(group)...))
+		times := all.GroupTimes(group)
+		v.Groups = append(v.Groups, append(catalog.Spans{}, whole.GroupTimes(group)...))
+		if len(times) > 0 && !v.Groups[group].Has(times[len(times)-1].Through) {
+			v.Unfinished = fmt.Sprintf(`the backup lacks archived records of group %d, so a restore of its newest time needs the archive's store too; let "harrowgate backup" copy them`, group)
+		}
 	}
-	v.Times = append(v.Times, all.Times()...)
+	v.Times = append(v.Times, whole.Times()...)
 	if _, err := all.Plans(time.Time{}); err != nil {
 		v.Unfinished = err.Error()
-	} else if len(v.Times) == 0 && len(v.Faults) == 0 {
+	} else if len(v.Times) == 0 && len(v.Faults) == 0 && v.Unfinished == "" {
 		v.Unfinished = `the groups' copies have no time in common, so only a restore without --until can use them; run "harrowgate backup" again`
 		for group := range all.Groups {
 			if _, err := all.SetBack(group); err != nil {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,22 +21,17 @@ import (
 
 // From format 7 on a copier stores its pieces in blocks, and binds them into volumes. Those let a replay
 // find one topic. If the store is the group's archive, it also offers them to the group, and fills any gap between them.
+// Whichever store is the archive, it sees to it that its own has volumes of all the archived entries.
 
 var errVolumeIsFull = errors.New("the volume is full")
 
-// beginBlocks returns the writer of an object under a new tag.
-func (t *term) beginBlocks(p catalog.Piece, size int) (*blocks.Writer, error) {
-	p.Tag = rand.Uint64() | 1
-	return bucket.BeginBlocks(p.Name(), size, t.w.recipients...)
-}
-
-// putEntries stores a piece in blocks.
+// putEntries stores a piece in blocks. Its name must be a new one.
 func (t *term) putEntries(ctx context.Context, p catalog.Piece, entries []vsr.Entry) (*volume.Piece, error) {
 	size := 0
 	for i := range entries {
 		size += entries[i].Size()
 	}
-	w, err := t.beginBlocks(p, size)
+	w, err := bucket.BeginBlocks(p.Name(), size, t.w.recipients...)
 	if err != nil {
 		return nil, err
 	}
@@ -50,39 +44,88 @@ type volumeShelf struct {
 	ctx          context.Context
 	term         *term
 	group, chain int
+	tag          uint64
 	stored       int64 // objects
 }
 
 func (s *volumeShelf) Begin(of volume.Span, head bool) (*blocks.Writer, error) {
-	p := catalog.Piece{Prefix: catalog.PagesPrefix, Chain: s.chain, Group: s.group, First: of.First, Last: of.Last}.Numbered(s.stored)
+	p := catalog.Piece{Prefix: catalog.PagesPrefix, Chain: s.chain, Group: s.group, First: of.First, Last: of.Last, Tag: s.tag}.Numbered(s.stored)
 	if s.stored++; head {
 		p.Prefix = catalog.VolumePrefix
 	}
-	return s.term.beginBlocks(p, 0)
+	return bucket.BeginBlocks(p.Name(), 0, s.term.w.recipients...)
 }
 
 func (s *volumeShelf) Put(w *blocks.Writer) error {
 	return s.term.putSealed(s.ctx, w.Name, bucket.SealBlocks(w), len(w.Bytes()))
 }
 
-// noteClaims puts in the catalog what the group's archive needs, and returns what the group wants of this process.
-//
-// A store can have several URLs, and a process that knew it by another would delete the archive. So the catalog keeps those in use.
+// noteClaims puts in the catalog what the group's archive needs, in whatever store, and returns what the group wants of this process.
 func (c *Copier) noteClaims(t *term, pulse *admin.Pulse) archived.Needs {
-	own := c.w.store.String()
+	var claims, proved archived.Claims
+	for _, needs := range pulse.Archives {
+		claims, proved = claims.With(needs.Claims...), proved.With(needs.Proved...)
+	}
+	own := pulse.Archives[c.w.store.String()]
 	t.look(func(all *catalog.Catalog) {
-		if _, used := pulse.Archives[own]; used && !slices.Contains(all.URLs, own) {
-			all.URLs, t.changes = append(slices.Clip(all.URLs), own), t.changes+1
+		unknown := all.Bind(own.Proved...)
+		if unknown { // as after the store was set back
+			c.w.losses.suspect()
 		}
-		var claims []archived.Claim
-		for _, url := range all.URLs {
-			claims = append(claims, pulse.Archives[url].Claims...)
-		}
-		if all.Groups[c.group].Claim(vsr.Op(pulse.Op), claims) {
+		claimed, noted := all.Groups[c.group].Claim(vsr.Op(pulse.Op), claims), all.NoteArchived(proved)
+		if forgone := all.Newest(c.group).Head == vsr.Op(pulse.Op) && all.ForgoReleased(c.group, proved); unknown || claimed || noted || forgone {
 			t.changes++
 		}
 	})
-	return pulse.Archives[own]
+	elsewhere := proved.Without(own.Proved...)
+	if first := c.binding.from(cmp.Or(c.w.Catalog().Newest(c.group), new(catalog.Chain))); first > 0 {
+		elsewhere = elsewhere.Without(archived.Claim{Group: c.group, First: first})
+	}
+	c.elsewhere.Store(&elsewhere)
+	return own
+}
+
+// uncopied returns the entries that the group reads from other stores, and of which this one has no volume, nor is about to.
+func (c *Copier) uncopied(t *term) (lacked archived.Claims) {
+	if elsewhere := c.elsewhere.Load(); elsewhere != nil {
+		t.look(func(all *catalog.Catalog) {
+			lacked = elsewhere.Without(all.Bound().Without(c.w.losses.entries()...)...)
+		})
+	}
+	return lacked
+}
+
+// DueCopies returns the task that copies the archived entries which this store lacks. It is like DueBase.
+func (c *Copier) DueCopies(ctx context.Context) func() error {
+	chain, bytes := c.w.Catalog().Newest(c.group), c.volumeBytes
+	if c.report.Uncopied == 0 || chain == nil {
+		return nil
+	}
+	tap := c.source.Tap()
+	return func() (err error) {
+		defer tap.Close()
+		for more := true; more && err == nil; {
+			more, err = c.copyLacked(ctx, tap, chain.Number, bytes)
+		}
+		return err
+	}
+}
+
+// copyLacked stores one volume of those, and reports whether it has.
+func (c *Copier) copyLacked(ctx context.Context, tap Tap, chain int, bytes int64) (copied bool, _ error) {
+	t, err := c.w.open(ctx)
+	if err != nil {
+		return false, err
+	}
+	for _, lacked := range c.uncopied(t) {
+		if _, busy := c.w.mending.LoadOrStore(lacked.Group, true); busy { // both sides of a split have the parent's volumes
+			continue
+		}
+		label, err := t.copyVolume(ctx, tap.WithArchived, chain, lacked, bytes)
+		c.w.mending.Delete(lacked.Group)
+		return label.First != 0, err
+	}
+	return false, nil
 }
 
 // DueVolumes returns the task that stores closed volumes, or one that the group's archive lacks. It is like DueBase.
@@ -91,7 +134,7 @@ func (c *Copier) DueVolumes(ctx context.Context) func() error {
 		return func() error { return c.storeClosed(ctx) }
 	}
 	gap, chain := c.needs.Gap, c.w.Catalog().Newest(c.group)
-	if gap == nil || chain == nil {
+	if gap == nil || chain == nil || len(c.binding.offers()) > 0 {
 		return nil
 	}
 	next, first, bytes := c.binding.from(chain), gap.First, c.volumeBytes
@@ -107,7 +150,15 @@ func (c *Copier) DueVolumes(ctx context.Context) func() error {
 	tap := c.source.Tap()
 	return func() error {
 		defer tap.Close()
-		return c.copyAgain(ctx, tap, chain.Number, first, min(next-1, cmp.Or(gap.Last, next)), bytes)
+		t, err := c.w.open(ctx)
+		if err != nil {
+			return err
+		}
+		label, err := t.copyVolume(ctx, tap.Entries, chain.Number, archived.Claim{Group: c.group, First: first, Last: min(next-1, cmp.Or(gap.Last, next))}, bytes)
+		if label.First != 0 {
+			c.binding.stored(chainVolume{}, label)
+		}
+		return err
 	}
 }
 
@@ -131,22 +182,38 @@ func (c *Copier) store(ctx context.Context, v chainVolume) error {
 	if err != nil {
 		return err
 	}
-	label, err := v.Bind(c.w.shape, &volumeShelf{ctx: ctx, term: t, group: c.group, chain: v.chain})
+	label, err := t.putVolume(ctx, v, c.group)
 	if err == nil {
 		c.binding.stored(v, label)
 	}
 	return err
 }
 
-// copyAgain stores one volume of up to so many bytes, from entries that the chain has passed. Those may have been stored before format 7,
-// or by a process whose keys have gone with it, or have failed their proof. So it trusts nothing in the store, and copies from a replica.
-func (c *Copier) copyAgain(ctx context.Context, tap Tap, chain int, first, last vsr.Op, bytes int64) error {
-	t, err := c.w.open(ctx)
+// putVolume stores the pages of one whose entries are stored, under a group's name.
+func (t *term) putVolume(ctx context.Context, v chainVolume, group int) (volume.Label, error) {
+	label, err := v.Bind(t.w.shape, &volumeShelf{ctx: ctx, term: t, group: group, chain: v.chain, tag: cmp.Or(v.copies, catalog.NewTag(rand.Uint64(), false))})
 	if err != nil {
-		return err
+		return volume.Label{}, err
 	}
-	v := chainVolume{chain, new(volume.Binder)}
-	size, atOnce := c.w.pace.batch()
+	entries := archived.Claim{Group: group, First: label.First, Last: label.Last}
+	t.w.losses.mended(entries)
+	t.look(func(all *catalog.Catalog) {
+		if ch := all.Chain(v.chain); ch != nil && ch.History == all.Newest(ch.Group).History && all.Bind(entries) {
+			t.changes++
+		}
+	})
+	return label, nil
+}
+
+// An entrySource is like Tap.Entries.
+type entrySource func(ctx context.Context, from, through vsr.Op, take func([]vsr.Entry) error) error
+
+// copyVolume stores one volume of up to so many bytes, from the first of some entries that the chain has passed. Those may have been stored
+// before format 7, or by a process whose keys have gone with it, or have failed their proof. So it stores them again, and trusts no older object.
+// It may return both a label and an error. The label is zero if nothing was stored.
+func (t *term) copyVolume(ctx context.Context, source entrySource, chain int, wanted archived.Claim, bytes int64) (volume.Label, error) {
+	v, last := chainVolume{chain, catalog.NewTag(rand.Uint64(), true), new(volume.Binder)}, wanted.Last
+	size, atOnce := t.w.pace.batch()
 	batches := batcher{size: int(min(int64(size), bytes))}
 	var batched [][]vsr.Entry
 	flush := func() error { // a volume takes pieces in order, and may be full after any
@@ -154,7 +221,7 @@ func (c *Copier) copyAgain(ctx context.Context, tap Tap, chain int, first, last 
 		var storing errgroup.Group
 		for i, entries := range batched {
 			storing.Go(func() (err error) {
-				name := catalog.Piece{Prefix: catalog.CopyPrefix, Chain: chain, Group: c.group, First: entries[0].Op, Last: entries[len(entries)-1].Op}
+				name := catalog.Piece{Prefix: catalog.CopyPrefix, Chain: chain, Group: wanted.Group, First: entries[0].Op, Last: entries[len(entries)-1].Op, Tag: v.copies}
 				pieces[i], err = t.putEntries(ctx, name, entries)
 				return err
 			})
@@ -174,7 +241,7 @@ func (c *Copier) copyAgain(ctx context.Context, tap Tap, chain int, first, last 
 		}
 		return nil
 	}
-	err = tap.Entries(ctx, first, last, func(entries []vsr.Entry) error {
+	err := source(ctx, wanted.First, last, func(entries []vsr.Entry) error {
 		for i := range entries {
 			if batches.add(&entries[i]) || entries[i].Op == last {
 				batched = append(batched, batches.take())
@@ -188,14 +255,15 @@ func (c *Copier) copyAgain(ctx context.Context, tap Tap, chain int, first, last 
 		return nil
 	})
 	if errors.Is(err, moving.ErrLeftBehind) { // the records have been read meanwhile
-		return nil
+		return volume.Label{}, nil
 	} else if errors.Is(err, errVolumeIsFull) {
 		err = nil
 	}
-	if v.First != 0 { // what it has is a volume, so a store that often fails still gains
-		err = cmp.Or(c.store(ctx, v), err)
+	if v.First == 0 {
+		return volume.Label{}, err
 	}
-	return err
+	label, failure := t.putVolume(ctx, v, wanted.Group) // what it has is a volume, so a store that often fails still gains
+	return label, cmp.Or(failure, err)
 }
 
 // A batcher copies entries until they make a piece.

@@ -20,6 +20,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/replica/archived"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/moving"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -92,9 +93,24 @@ func (m *metered) Pulse(ctx context.Context, q admin.PulseQuery) (admin.Pulse, [
 		if all := m.list().All(); len(all) > 0 {
 			first = min(first, all[0].First)
 		}
-		p.Archives = map[string]archived.Needs{m.archive: {Claims: []archived.Claim{{First: first}}, Since: 1, Gap: &gap}}
+		p.Archives = map[string]archived.Needs{m.archive: {Claims: []archived.Claim{{First: first}}, Proved: archived.ClaimsOf(m.list().Proved(), ""), Since: 1, Gap: &gap}}
 	}
 	return p, history, err
+}
+
+func (m *metered) Tap() backup.Tap { return m }
+
+func (m *metered) State(ctx context.Context) (moving.State, error) {
+	state, err := m.group.State(ctx)
+	state.Archived = archived.ClaimsOf(m.list().Proved(), "")
+	return state, err
+}
+
+func (m *metered) Checkpoint(ctx context.Context, take func(vsr.Chunk) error) (moving.State, error) {
+	if _, err := m.group.Checkpoint(ctx, take); err != nil {
+		return moving.State{}, err
+	}
+	return m.State(ctx)
 }
 
 // round runs all of a backup's tasks, in a new process if there is none.
@@ -106,15 +122,21 @@ func (m *metered) round() error {
 		w.writer.SetShape(volume.Shape{Block: 1500, Leaf: 100, Object: 1000, Fanout: 4})
 		m.copier = w.writer.Copier(0, m, true)
 	}
-	_, err := m.copier.Round(ctx)
-	for _, due := range []func(context.Context) func() error{m.copier.DueBase, m.copier.DueVolumes} {
+	return errors.Join(runTasks(m.copier, m.copier.DueBase, m.copier.DueVolumes), w.writer.Tidy(ctx, w.now))
+}
+
+// runTasks runs a round, and then those of some tasks that are due.
+func runTasks(c *backup.Copier, tasks ...func(context.Context) func() error) error {
+	ctx := context.Background()
+	_, err := c.Round(ctx)
+	for _, due := range tasks {
 		if err == nil {
 			if task := due(ctx); task != nil {
 				err = task()
 			}
 		}
 	}
-	return errors.Join(err, w.writer.Tidy(ctx, w.now))
+	return err
 }
 
 // read proves a volume as a replica would: with its label, and no other key.

@@ -57,8 +57,9 @@ type Writer struct {
 	shape      volume.Shape
 	written    atomic.Int64
 	saved      atomic.Pointer[catalog.Catalog]
-	missing    atomic.Pointer[map[int]string] // see missingOf
-	switched   atomic.Bool                    // a group has been seen in format 7
+	losses     losses
+	mending    sync.Map    // has the groups of whose archived entries a copy is under way
+	switched   atomic.Bool // a group has been seen in format 7
 
 	opening  sync.Mutex
 	term     *term
@@ -109,6 +110,7 @@ func (w *Writer) Tidy(ctx context.Context, now time.Time) error {
 		return err
 	}
 	keeper := saved.Keeper(slices.Collect(maps.Values(holds))...)
+	t.look(func(c *catalog.Catalog) { c.ForgetPruned(slices.Collect(maps.Values(holds))...) }) // the next save stores that
 	deleting, ctx := errgroup.WithContext(ctx)
 	deleting.SetLimit(inFlight)
 	for _, prefix := range append([]string{catalog.FactsPrefix, catalog.RevokedPrefix, catalog.StatePrefix}, catalog.PiecePrefixes...) {

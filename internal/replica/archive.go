@@ -117,7 +117,7 @@ func (a *archivist) wanted(through wire.Commit) bool {
 func (n *Node) ArchiveNeeds() map[string]archived.Needs {
 	state, needs := &n.applied.archive, map[string]archived.Needs{}
 	for _, store := range state.Stores() {
-		needs[store] = archived.Needs{Claims: state.Claims(store)}
+		needs[store] = archived.Needs{Claims: state.Claims(store), Proved: archived.ClaimsOf(state.Proved(), store)}
 	}
 	if state.Store == "" {
 		return needs

@@ -81,6 +81,11 @@ func sumOf(stored []byte) [16]byte {
 	return [16]byte(sum[:])
 }
 
+// LastRef returns that of the block which begins at an offset of a sound object, and ends with it.
+func LastRef(o Object, stored []byte, offset int) Ref {
+	return Ref{o, offset, len(stored) - offset, sumOf(stored[offset:])}
+}
+
 // Append encodes the Ref. It leaves out the name and the key if they are those of the Ref before it.
 //
 //	| 0: as before, 1: a name follows, 2: a name and a key | name length 1 | name | key 32 | offset | length | sum 16 |
@@ -177,7 +182,7 @@ func (w *Writer) Add(contents []byte) Ref {
 		w.stored = w.box.Seal(w.stored[:start], nonce(offset), w.stored[start:], nil)
 	}
 	le.PutUint32(w.stored[offset:], uint32(len(w.stored)-start))
-	return Ref{w.Object, offset, len(w.stored) - offset, sumOf(w.stored[offset:])}
+	return LastRef(w.Object, w.stored, offset)
 }
 
 // Bytes returns the object so far.

@@ -95,7 +95,7 @@ func (b *Binder) Add(p *Piece) {
 	if b.topics == nil {
 		b.topics = map[string]*mentions{}
 	}
-	b.extend(p.Span)
+	b.Extend(p.Span)
 	b.sum, b.undated, b.rows, b.memory = p.sum, b.undated || p.undated, append(b.rows, p.rows...), b.memory+len(p.rows)*itemOverhead
 	topics := wire.NewCursor(p.topics)
 	for _, op := range p.mentions {

@@ -124,7 +124,7 @@ func sum(rows []Row) (all Span, unbroken bool) {
 		if r := &rows[i]; r.First == 0 || r.Last < r.First || r.Commit < r.After || i > 0 && (r.First != all.Last+1 || r.After < all.Commit) {
 			return all, false
 		}
-		all.extend(rows[i].Span)
+		all.Extend(rows[i].Span)
 	}
 	return all, len(rows) > 0
 }

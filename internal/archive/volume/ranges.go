@@ -1,10 +1,14 @@
 package volume
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
+	"golang.org/x/sync/errgroup"
+
 	"corvale.example/harrowgate/internal/archive/blocks"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 // A Range is parts that follow one another in one object, so that one request reads them all.
@@ -61,4 +65,54 @@ func (r Range) Open(part int, stored []byte, err error) (*Content, error) {
 		return nil, &ObjectError{p.Name, err}
 	}
 	return c, nil
+}
+
+// Direct is a Source without a cache, which reads a range of an object. It is called for up to directRequests at once.
+type Direct func(name string, offset, length int) ([]byte, error)
+
+const (
+	// DirectBytes bounds one of those ranges.
+	DirectBytes    = 2 << 20
+	directRequests = 8
+)
+
+// Load implements Source.
+func (read Direct) Load(parts ...Part) ([]*Content, error) {
+	all := make([]*Content, len(parts))
+	var reading errgroup.Group
+	reading.SetLimit(directRequests)
+	rest := all
+	for _, r := range Ranges(parts, DirectBytes) {
+		contents := rest[:len(r)]
+		rest = rest[len(r):]
+		reading.Go(func() (err error) {
+			stored, failure := read(r.Where())
+			for i := 0; i < len(r) && err == nil; i++ {
+				contents[i], err = r.Open(i, stored, failure)
+			}
+			return err
+		})
+	}
+	return all, reading.Wait()
+}
+
+// ReadFrom returns a label's entries from one of them on: at least one, and up to about so many bytes.
+func ReadFrom(s Source, l *Label, op vsr.Op, bytes int64) ([]vsr.Entry, error) {
+	r, err := Open(s, l)
+	if err != nil {
+		return nil, err
+	}
+	rows, err := r.RowsFrom(op)
+	if err != nil || len(rows) == 0 || rows[0].First > op {
+		return nil, cmp.Or(err, vsr.ErrMissing)
+	}
+	count := 0
+	for ; count < len(rows) && bytes > 0; count++ {
+		bytes -= rows[count].Bytes
+	}
+	entries, err := r.Entries(rows[:count]...)
+	if err != nil {
+		return nil, err
+	}
+	return entries[op-rows[0].First:], nil
 }

@@ -22,22 +22,27 @@ type Reader struct {
 	*Head
 }
 
-// Open reads a volume's head.
+// Open reads a volume's head. The reader gives only the label's entries, since the volume's others may be pruned, or of a history that was given up.
 func Open(s Source, l *Label) (Reader, error) {
-	head, err := s.Load(l.Part())
+	loaded, err := s.Load(l.Part())
 	if err != nil {
 		return Reader{}, err
 	}
-	return Reader{s, head[0].Head}, nil
+	head := loaded[0].Head
+	if head.Span != l.Span {
+		head = new(*head)
+		head.Span = l.Span
+	}
+	return Reader{s, head}, nil
 }
 
 // from returns the rows of one page, from the first that has reached something. Later spans must have reached it too.
 func (r Reader) from(reached func(*Span) bool) ([]Row, error) {
 	search := func(rows []Row) []Row {
-		return rows[sort.Search(len(rows), func(i int) bool { return reached(&rows[i].Span) }):]
+		return rows[sort.Search(len(rows), func(i int) bool { return rows[i].Last >= r.First && reached(&rows[i].Span) }):]
 	}
 	pages := search(r.table)
-	if len(pages) == 0 {
+	if len(pages) == 0 || !reached(&r.Span) {
 		return nil, nil
 	}
 	page, err := r.Load(Part{Kind: KindTable, Ref: pages[0].Ref})
@@ -47,7 +52,22 @@ func (r Reader) from(reached func(*Span) bool) ([]Row, error) {
 	if rows := page[0].rows; rows[0].First != pages[0].First || rows[len(rows)-1].Last != pages[0].Last || rows[len(rows)-1].Commit != pages[0].Commit {
 		return nil, misplaced(pages[0].Ref)
 	}
-	return search(page[0].rows), nil
+	return r.clip(search(page[0].rows)), nil
+}
+
+// clip confines rows to the label's entries. The first row has some of those.
+func (r Reader) clip(rows []Row) []Row {
+	if len(rows) == 0 || rows[0].First >= r.First && rows[len(rows)-1].Last <= r.Last {
+		return rows
+	}
+	rows = slices.Clone(rows[:min(len(rows), searchOp(rows, r.Last)+1)])
+	if first := &rows[0]; first.First < r.First {
+		first.First, first.After = r.First, r.After
+	}
+	if last := &rows[len(rows)-1]; last.Last > r.Last {
+		last.Last, last.Commit, last.Stamp = r.Last, r.Commit, r.Stamp
+	}
+	return rows
 }
 
 func misplaced(ref blocks.Ref) error {
@@ -82,10 +102,11 @@ func (r Reader) Entries(rows ...Row) (entries []vsr.Entry, _ error) {
 		return nil, err
 	}
 	for i, c := range contents {
-		if c.Entries[0].Op != rows[i].First || c.Entries[len(c.Entries)-1].Op != rows[i].Last {
+		first := c.Entries[0].Op
+		if first > rows[i].First || c.Entries[len(c.Entries)-1].Op < rows[i].Last {
 			return nil, misplaced(rows[i].Ref)
 		}
-		entries = append(entries, c.Entries...)
+		entries = append(entries, c.Entries[rows[i].First-first:rows[i].Last+1-first]...)
 	}
 	return entries, nil
 }
@@ -93,6 +114,7 @@ func (r Reader) Entries(rows ...Row) (entries []vsr.Entry, _ error) {
 // Older returns the commit number of the last of the blocks' stamps that is old and not above end, or 0. Between
 // after and end, a stamp that is old must follow only such ones.
 func (r Reader) Older(after, end wire.Commit, old func(Stamp) bool) (wire.Commit, error) {
+	end = min(end, r.Commit)
 	through, next := Older(r.table, func(r *Row) *Span { return &r.Span }, after, end, old)
 	if next == len(r.table) {
 		return through, nil
@@ -148,7 +170,7 @@ func (r Reader) Find(prefixes [][]byte) (ops []vsr.Op, sparse bool, cost int, _ 
 		cost += len(c.leaf)
 		eachTopic(c.leaf, func(topic, encoded []byte) bool {
 			if slices.ContainsFunc(prefixes, func(prefix []byte) bool { return bytes.HasPrefix(topic, prefix) }) {
-				ops = appendOps(ops, r.First, encoded)
+				ops = appendOps(ops, r.table[0].First, encoded)
 			}
 			return true
 		})
@@ -157,7 +179,7 @@ func (r Reader) Find(prefixes [][]byte) (ops []vsr.Op, sparse bool, cost int, _ 
 	if ops = slices.Compact(ops); len(ops) > r.blocks/2+1 {
 		return nil, false, cost, nil
 	}
-	return ops, true, cost, nil
+	return slices.DeleteFunc(ops, func(op vsr.Op) bool { return op < r.First || op > r.Last }), true, cost, nil
 }
 
 // pick returns those of some links that can lead to one of the prefixes, and the bytes of leaves that are sure to have nothing else.

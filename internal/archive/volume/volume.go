@@ -44,13 +44,13 @@ func spanOf(entries []vsr.Entry) (s Span) {
 		if e.Kind == vsr.KindBatch && e.Numbers > 0 {
 			own.Stamp = Stamp{e.Clock, e.Last}
 		}
-		s.extend(own)
+		s.Extend(own)
 	}
 	return s
 }
 
-// extend adds the entries that follow.
-func (s *Span) extend(next Span) {
+// Extend adds the entries that follow.
+func (s *Span) Extend(next Span) {
 	if s.First == 0 {
 		s.First, s.After = next.First, next.After
 	}
@@ -79,7 +79,7 @@ func appendVarints(b []byte, values ...uint64) []byte {
 	return b
 }
 
-// A Label stands for a volume, in about 200 bytes. It has the key of the head, so it is as secret as the records.
+// A Label stands for a volume, or for some consecutive entries of one, in about 200 bytes. It has the key of the head, so it is as secret as the records.
 type Label struct {
 	Span
 	Sum  uint64 // of the last entry, which vouches for all before it

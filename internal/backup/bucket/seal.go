@@ -104,7 +104,7 @@ func sum(name string, stored []byte) uint64 { return xxh3.HashSeed(stored[8:], x
 
 // Unseal is the reverse of Seal and of SealBlocks.
 func Unseal(name string, stored []byte, keys ...age.Identity) (contents []byte, err error) {
-	if len(stored) < headerSize || binary.LittleEndian.Uint64(stored) != sum(name, stored) {
+	if !hasItsSum(name, stored) {
 		return nil, ErrDamaged
 	}
 	flags, contents := stored[headerSize-1], stored[headerSize:]
@@ -112,7 +112,7 @@ func Unseal(name string, stored []byte, keys ...age.Identity) (contents []byte, 
 		return nil, errors.New("a later version of this program wrote it")
 	}
 	if flags&isInBlocks != 0 {
-		return unsealBlocks(stored, flags, keys)
+		return unsealBlocks(stored, keys)
 	}
 	if flags&isEncrypted != 0 {
 		if contents, err = decrypt(contents, keys); err != nil {
@@ -127,21 +127,42 @@ func Unseal(name string, stored []byte, keys ...age.Identity) (contents []byte, 
 	return contents, nil
 }
 
-func unsealBlocks(stored []byte, flags byte, keys []age.Identity) ([]byte, error) {
+func unsealBlocks(stored []byte, keys []age.Identity) ([]byte, error) {
+	key, offset, err := findBlocks(stored, keys)
+	if err != nil {
+		return nil, err
+	}
+	return blocks.Join(key, stored, offset, MaxObject)
+}
+
+// findBlocks returns the key of an object's blocks, and the offset of the first.
+func findBlocks(stored []byte, keys []age.Identity) (key blocks.Key, offset int, _ error) {
 	c := wire.NewCursor(stored[headerSize:])
 	wrapped := c.Bytes(int(c.U32()))
 	if c.Short() {
-		return nil, ErrDamaged
+		return key, 0, ErrDamaged
 	}
-	var key blocks.Key
-	if flags&isEncrypted != 0 {
+	if stored[headerSize-1]&isEncrypted != 0 {
 		plain, err := decrypt(wrapped, keys)
 		if err != nil {
-			return nil, err
+			return key, 0, err
 		}
 		copy(key[:], plain)
 	}
-	return blocks.Join(key, stored, len(stored)-c.Len(), MaxObject)
+	return key, len(stored) - c.Len(), nil
+}
+
+// SoleBlock returns what it takes to read an object that is one block, such as a volume's head.
+func SoleBlock(name string, stored []byte, keys ...age.Identity) (blocks.Ref, error) {
+	if !hasItsSum(name, stored) || stored[headerSize-1]&isInBlocks == 0 {
+		return blocks.Ref{}, ErrDamaged
+	}
+	key, offset, err := findBlocks(stored, keys)
+	return blocks.LastRef(blocks.Object{Name: name, Key: key}, stored, offset), err
+}
+
+func hasItsSum(name string, stored []byte) bool {
+	return len(stored) >= headerSize && binary.LittleEndian.Uint64(stored) == sum(name, stored)
 }
 
 func appendEncrypted(b, plain []byte, recipients []age.Recipient) ([]byte, error) {

@@ -34,8 +34,6 @@ type Catalog struct {
 	Origin     string   `json:"origin,omitempty"`
 	Serial     int64    `json:"serial,omitempty"`
 	Recipients []string `json:"recipients,omitempty"` // the public keys to which objects are encrypted
-	// URLs are those by which the cluster has known this store as its archive.
-	URLs []string `json:"urls,omitempty"`
 	// Authorities are those that the cluster last trusted.
 	Authorities []pki.Anchor `json:"authorities,omitempty"`
 	// Lineup is the highest number that any group has given to a set of replicas.
@@ -72,6 +70,9 @@ type Group struct {
 	SpoiltRevoked   int `json:"spoilt_revoked,omitempty"`
 	// Archive is what its live state needs of this store, beside its newest chain.
 	Archive Claimed `json:"archive,omitzero"`
+	// Bound are the entries of its present history for which this store has been given volumes. Archived are those that replicas have read from volumes, in any store.
+	Bound    archived.Claims `json:"bound,omitempty"`
+	Archived archived.Claims `json:"archived,omitempty"`
 }
 
 // ReserveRevoked is ReserveFacts for a signed list of revocations.
@@ -116,10 +117,11 @@ type Chain struct {
 	Released  Sighting `json:"released"`
 }
 
-// A Sighting says that the state after entry Applied needs no entry before Keep.
+// A Sighting says that the state after entry Applied needs no entry before Keep, except those that it reads from the archive.
 type Sighting struct {
-	Applied vsr.Op `json:"applied"`
-	Keep    vsr.Op `json:"keep"`
+	Applied  vsr.Op          `json:"applied"`
+	Keep     vsr.Op          `json:"keep"`
+	Archived archived.Claims `json:"archived,omitempty"`
 }
 
 // A Base is a state from which a restore can begin: a checkpoint, or with Op 0 a new cluster's empty state.
@@ -132,11 +134,17 @@ type Base struct {
 	From    time.Time `json:"from,omitzero"`
 	DatedBy vsr.Op    `json:"dated_by,omitempty"` // the entry that gave From, which may be a later one
 	// Claims are what the states from Ready on need of the archive, which a restore does not copy.
-	Claims []archived.Claim `json:"claims,omitempty"`
+	Claims archived.Claims `json:"claims,omitempty"`
+	// Archived are the entries before Needs that those states read from volumes. The times before WholeFrom also need some
+	// that were read and released before this backup had copied them.
+	Archived  archived.Claims `json:"archived,omitempty"`
+	WholeFrom time.Time       `json:"whole_from,omitzero"`
 
 	ID    uint32 `json:"id"` // tells apart two tries to copy one checkpoint
 	Parts int    `json:"parts"`
 	Size  int64  `json:"size"`
+
+	lacking Spans // see WholeTimes
 }
 
 // maxParts bounds Base.Parts.
@@ -274,6 +282,9 @@ func (c *Catalog) Begin(group int, history [16]byte, seen Sighting, checkpoint v
 	ch := Chain{Number: c.NextChain, Group: group, History: history, First: first, Head: first - 1, Released: seen, Confirmed: always}
 	if g, last := &c.Groups[group], c.Newest(group); last != nil {
 		ch.Undone = last.Undone
+		if g.Bound = g.Bound.Before(first); last.History != history { // other entries may now have those ops
+			g.Bound = nil
+		}
 		outrun := last.History == history && last.Head+1 < first
 		if last.FalseStart = outrun && g.Began > 0 && (last.Head < g.Began || !last.Restorable()); !last.FalseStart {
 			g.Began = 0
@@ -354,11 +365,15 @@ func (ch *Chain) WantsBase(checkpoint vsr.Op, keep time.Duration) bool {
 	return checkpoint > last.Op && !last.From.IsZero() && (ch.SinceBase >= max(leastLogPerBase, logPerBase*last.Size) || ch.Through.Sub(last.From).Abs() >= spacing)
 }
 
-// AddBase adds a checkpoint that has been stored, unless it is of no use. It sets Needs, Ready, Claims and From.
+// AddBase adds a checkpoint that has been stored, unless it is of no use. It sets Needs, Ready, Claims, Archived and From.
 // The replica's sighting says only what a disk must have. The group's archive has any older entries that are unread.
 func (ch *Chain) AddBase(b Base, seen Sighting, archive Claimed) {
-	ch.Released = Sighting{max(ch.Released.Applied, seen.Applied, b.Op, archive.Applied), max(ch.Released.Keep, seen.Keep, 1)}
+	if seen.Keep < ch.Released.Keep { // this replica is behind
+		seen.Archived = ch.Released.Archived
+	}
+	ch.Released = Sighting{max(ch.Released.Applied, seen.Applied, b.Op, archive.Applied), max(ch.Released.Keep, seen.Keep, 1), seen.Archived}
 	b.Needs, b.Ready, b.Claims = min(ch.Released.Keep, b.Op+1), ch.Released.Applied, archive.Claims
+	b.Archived = seen.Archived.Before(b.Needs)
 	if n := len(ch.Bases); b.Needs >= ch.First && (n == 0 || b.Op > ch.Bases[n-1].Op) {
 		ch.Bases, ch.SinceBase = append(ch.Bases, b), 0
 	}

@@ -3,6 +3,7 @@ package catalog
 import (
 	"math"
 	"slices"
+	"time"
 
 	"corvale.example/harrowgate/internal/replica/archived"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -14,32 +15,120 @@ import (
 //
 // A group's live state claims its archive, a base claims that of the states which can be restored
 // from it, and a Hold claims that of another cluster. So --keep bounds restores, and never unread records.
+//
+// A claim names entries, and no store. So every backup of a cluster keeps its own volumes of the archived entries, and is whole by itself.
 
 // Claimed is what a group's state needs of this store, from one op on.
 type Claimed struct {
-	Applied vsr.Op           `json:"applied"`
-	Claims  []archived.Claim `json:"claims"`
+	Applied vsr.Op          `json:"applied"`
+	Claims  archived.Claims `json:"claims"`
 }
 
 // A Hold is the contents of an object under HoldPrefix. A cluster that was made from this one stores it, since it shares the archive.
 type Hold struct {
-	Cluster string           `json:"cluster"`
-	Claims  []archived.Claim `json:"claims"`
+	Cluster string          `json:"cluster"`
+	Claims  archived.Claims `json:"claims"`
 }
 
 // Claim notes what a group needs from an op of its newest chain's log on, and reports whether that is news.
 // No volume may be offered to the group until a stored catalog has its claims.
-func (g *Group) Claim(applied vsr.Op, claims []archived.Claim) (changed bool) {
+func (g *Group) Claim(applied vsr.Op, claims archived.Claims) (changed bool) {
 	if changed = !slices.Equal(g.Archive.Claims, claims); changed {
 		g.Archive = Claimed{applied, claims}
 	}
 	return changed
 }
 
+// Bound returns the entries of all groups for which this store has been given volumes.
+func (c *Catalog) Bound() (bound archived.Claims) {
+	for i := range c.Groups {
+		bound = append(bound, c.Groups[i].Bound...)
+	}
+	return bound
+}
+
+// Bind notes that the store has been given volumes of some entries, and reports whether that is news.
+func (c *Catalog) Bind(entries ...archived.Claim) (changed bool) {
+	for _, news := range archived.Claims(entries).Without(c.Bound()...) {
+		if news.Group < len(c.Groups) {
+			c.Groups[news.Group].Bound, changed = c.Groups[news.Group].Bound.With(news), true
+		}
+	}
+	return changed
+}
+
+// NoteArchived takes the entries that a group reads from the archive, and reports whether that is news.
+func (c *Catalog) NoteArchived(entries archived.Claims) (changed bool) {
+	for _, claim := range entries {
+		if g := claim.Group; g < len(c.Groups) && len(archived.Claims{claim}.Without(c.Groups[g].Archived...)) > 0 {
+			c.Groups[g].Archived, changed = c.Groups[g].Archived.With(claim), true
+		}
+	}
+	return changed
+}
+
+// Owed returns the entries whose volumes the store was given, and which some state or hold may read from those.
+func (c *Catalog) Owed(holds ...Hold) (owed archived.Claims) {
+	for i := range c.Groups {
+		owed = append(owed, c.Groups[i].Archived...)
+	}
+	for i := range c.Chains {
+		for _, b := range c.Chains[i].Bases {
+			owed = append(owed, b.Archived...)
+		}
+	}
+	for _, h := range holds {
+		owed = append(owed, h.Claims...)
+	}
+	return owed.Within(c.Bound()...).Within(c.Keeper(holds...).kept()...)
+}
+
+// ForgetPruned forgets the volumes of the entries that nothing keeps.
+func (c *Catalog) ForgetPruned(holds ...Hold) {
+	kept := c.Keeper(holds...).kept()
+	for i := range c.Groups {
+		g := &c.Groups[i]
+		g.Bound, g.Archived = g.Bound.Within(kept...), g.Archived.Within(kept...)
+	}
+}
+
+// ForgoReleased takes the entries that the state at the end of a group's newest chain reads from the archive. Any others
+// that a base lacks can be copied no more, so only its later times will be whole. It reports whether there were any.
+func (c *Catalog) ForgoReleased(group int, still archived.Claims) (changed bool) {
+	ch := c.Newest(group)
+	for i := range ch.Bases {
+		if b := &ch.Bases[i]; b.Ready <= ch.Head && len(b.Archived.Without(c.Bound()...).Without(still...)) > 0 {
+			b.Archived, b.WholeFrom, changed = b.Archived.Within(still...), ch.Through, true
+		}
+	}
+	return changed
+}
+
+// WholeTimes returns a catalog in which a base has only the times for which the store has every archived record.
+// It takes the entries that have sound volumes, and for those that have lost theirs, the time through which no state had archived them.
+func (c *Catalog) WholeTimes(sound archived.Claims, lost map[archived.Claim]time.Time) *Catalog {
+	whole := c.Clone()
+	for i := range whole.Chains {
+		for j := range whole.Chains[i].Bases {
+			b, group := &whole.Chains[i].Bases[j], whole.Chains[i].Group
+			if len(b.Archived.Without(sound...)) > 0 {
+				b.lacking = Spans{{always, never}}
+			}
+			b.lacking = b.lacking.With(Span{always, b.WholeFrom.Add(-time.Millisecond)})
+			for stretch, through := range lost {
+				if stretch.Last >= b.Needs && (stretch.Group == group || len(b.Claims.Within(stretch)) > 0) {
+					b.lacking = b.lacking.With(Span{through.Add(time.Millisecond), never})
+				}
+			}
+		}
+	}
+	return whole
+}
+
 // A Keeper applies the rule to one stored catalog.
 type Keeper struct {
 	*Catalog
-	claims []archived.Claim
+	claims archived.Claims
 }
 
 // Keeper takes the holds that the store had after this catalog was stored.
@@ -65,11 +154,8 @@ func (k Keeper) KeepsThrough(p Piece) (through vsr.Op) {
 		return math.MaxUint64
 	}
 	for _, claim := range k.claims {
-		if claim.Last == 0 {
-			claim.Last = math.MaxUint64
-		}
-		if p.Tag != 0 && p.Group == claim.Group && p.Last >= claim.First && p.First <= claim.Last {
-			through = max(through, claim.Last)
+		if p.Tag != 0 && p.Group == claim.Group && p.Last >= claim.First && p.First <= claim.End() {
+			through = max(through, claim.End())
 		}
 	}
 	return through
@@ -81,14 +167,16 @@ func (k Keeper) Claimed(p Piece) bool {
 	return p.Group < len(k.Groups) && k.KeepsThrough(p) != 0
 }
 
-// Covers reports whether it keeps all that a claim with a last op needs.
-func (k Keeper) Covers(claim archived.Claim) bool {
-	for op := claim.First; op <= claim.Last; op++ {
-		through := k.KeepsThrough(Piece{Chain: -1, Group: claim.Group, First: op, Last: op, Tag: 1})
-		if through == 0 {
-			return false
-		}
-		op = min(through, claim.Last)
+// kept returns the entries that a claim or a chain keeps.
+func (k Keeper) kept() archived.Claims {
+	kept := slices.Clone(k.claims)
+	for i := range k.Chains {
+		kept = append(kept, archived.Claim{Group: k.Chains[i].Group, First: k.Chains[i].First})
 	}
-	return true
+	return kept
+}
+
+// Covers reports whether it keeps all that a claim needs.
+func (k Keeper) Covers(claim archived.Claim) bool {
+	return len(archived.Claims{claim}.Without(k.kept()...)) == 0
 }

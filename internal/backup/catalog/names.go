@@ -59,6 +59,20 @@ func (p Piece) Numbered(number int64) Piece {
 	return p
 }
 
+// The objects of one volume share a Tag, and so do its entries if they were stored again for it. One bit says so.
+const copiedTag = 2
+
+// NewTag makes one of random bits.
+func NewTag(random uint64, copied bool) uint64 {
+	if copied {
+		return random | copiedTag | 1
+	}
+	return random&^copiedTag | 1
+}
+
+// Copied reports whether the entries of the volume whose head this is lie under CopyPrefix.
+func (p Piece) Copied() bool { return p.Tag&copiedTag != 0 }
+
 // Name returns that of its object.
 func (p Piece) Name() string {
 	name := cmp.Or(p.Prefix, LogPrefix) + fmt.Sprintf(pieceFormat, p.Chain, p.Last/opsPerFolder, p.Last, p.First, max(0, p.Latest.UnixMilli()))

@@ -11,7 +11,7 @@ import (
 // times returns those that can be restored from a base.
 func (ch *Chain) times(o owners, b Base) Spans {
 	until, _ := ch.reach(b)
-	return ch.after(o, b, until).Without(ch.Undone)
+	return ch.after(o, b, until).Without(ch.Undone).Without(b.lacking)
 }
 
 // Logs returns a group's chains, oldest first, in runs that are each one unbroken log. Damage makes a backup copy a log again.

@@ -6,6 +6,7 @@ import "github.com/spf13/cobra"
 // Commands returns its top-level commands.
 func Commands() []*cobra.Command {
 	return []*cobra.Command{
+		newArchiveCommand(),
 		newBackupCommand(),
 		newExportCommand(),
 		newRestoreCommand(),

@@ -148,6 +148,7 @@ Then run "harrowgate restore finish".`,
 		go func() { found <- witnesses.read(ctx) }() // while the replicas wait for the same store
 		c.OlderAuthority, c.Seen = *olderAuthority, sync.OnceValue(func() salvage.Trace { return <-found })
 		c.Leave = witnesses.leaver(ctx)
+		from, unopened := c.OpenBackup() // a node that starts deletes its key
 		groups, err := c.Promote(ctx, parent, *replace)
 		if c.Seen(); err != nil {
 			return err
@@ -172,6 +173,7 @@ Then run "harrowgate restore finish".`,
 			err = c.Finish()
 		}
 		if err == nil {
+			readArchiveFromBackup(ctx, op, c.From(), from, unopened, groups)
 			err = c.StartReserves(ctx, func(group int) error { return awaitCopies(ctx, op, group, timeout.Duration) })
 		}
 		return errors.Join(err, op.Print(restoredCluster{op.Cluster.ID, groups[0].Cursor, groups}, func(w io.Writer) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -80,7 +81,7 @@ func (a *archive) misbehave() {
 			return
 		}
 		name := "consumers are away"
-		switch choice := w.rand.IntN(len(storeFaults) + 6); choice - len(storeFaults) {
+		switch choice := w.rand.IntN(len(storeFaults) + 8); choice - len(storeFaults) {
 		case 0:
 			name, a.stopped = "backup stops", w.now+w.while()
 			for _, c := range a.copiers {
@@ -94,8 +95,15 @@ func (a *archive) misbehave() {
 		case 3, 4, 5:
 			for _, f := range w.consumers {
 				f.proc.paused = true
-				w.self.after(w.upTo(4*time.Second), f.proc.resume)
+				w.self.after(w.upTo(4*time.Second), func() {
+					if f.proc.resume(); !w.healed && w.chance(0.2) { // just when it needs the store
+						a.store.setBack()
+					}
+				})
 			}
+		case 6, 7:
+			name = "volumes are relisted"
+			a.relist(pick(w.rand, w.cluster.groups...))
 		default:
 			name = storeFaults[choice].name
 			storeFaults[choice].inject(a.store)
@@ -201,16 +209,7 @@ func (a *archive) upload(c *copier, first, last vsr.Op, partial bool) vsr.Op {
 	} else if w.now < a.botching {
 		decoder = forgetfulDecoder{decoder}
 	}
-	binder, shelf := new(volume.Binder), shelf{a, c.w.index}
-	for rest := entries; len(rest) > 0; {
-		piece := rest[:1+w.rand.IntN(len(rest))]
-		o, _ := shelf.Begin(volume.Span{First: piece[0].Op, Last: piece[len(piece)-1].Op}, false)
-		if binder.Add(volume.Pack(o, piece, decoder, a.shape.Block)); shelf.Put(o) != nil {
-			return 0
-		}
-		rest = rest[len(piece):]
-	}
-	label, err := binder.Bind(a.shape, shelf)
+	label, err := a.bind(c.w.index, entries, decoder, a.store.put)
 	if err != nil {
 		return 0
 	}
@@ -222,6 +221,66 @@ func (a *archive) upload(c *copier, first, last vsr.Op, partial bool) vsr.Op {
 		w.self.after(2*w.while(), func() { c.w.command(offer) })
 	}
 	return label.Last
+}
+
+// bind stores a volume.
+func (a *archive) bind(group int, entries []vsr.Entry, decoder volume.Decoder, put func(*blocks.Writer) error) (volume.Label, error) {
+	binder, shelf := new(volume.Binder), shelf{a, group, put}
+	for rest := entries; len(rest) > 0; {
+		piece := rest[:1+a.w.rand.IntN(len(rest))]
+		o, _ := shelf.Begin(volume.Span{First: piece[0].Op, Last: piece[len(piece)-1].Op}, false)
+		binder.Add(volume.Pack(o, piece, decoder, a.shape.Block))
+		if err := put(o); err != nil {
+			return volume.Label{}, err
+		}
+		rest = rest[len(piece):]
+	}
+	return binder.Bind(a.shape, shelf)
+}
+
+// relist has a group read some volumes' entries from those of a second backup, which has been verified. Those end at
+// other entries, and that backup also has some of a history that was given up.
+func (a *archive) relist(g *World) {
+	w, state := a.w, g.oracle.reference.Archiving()
+	proved := state.Proved()
+	if len(proved) == 0 {
+		return
+	}
+	proved = proved[w.rand.IntN(len(proved)):]
+	proved = proved[:min(len(proved), 1+w.rand.IntN(4))]
+	proved = slices.DeleteFunc(slices.Clone(proved), func(v archived.Volume) bool { return v.Group != proved[0].Group })
+	first, last := max(proved[0].First, 4)-3, proved[len(proved)-1].Last
+	var log []vsr.Entry
+	for op := first; op <= min(last+3, vsr.Op(len(g.oracle.log))); op++ {
+		log = append(log, g.oracle.log[op-1].entry)
+	}
+	var candidates []volume.Label
+	put := func(o *blocks.Writer) error { a.store.objects[o.Name] = o.Bytes(); return nil }
+	for _, entries := range [][]vsr.Entry{forged(log), append(log[:last+1-first:last+1-first], forged(log[last+1-first:])...)} {
+		for some := range slices.Chunk(entries, len(entries)/(1+w.rand.IntN(len(proved)+1))+1) {
+			label, _ := a.bind(proved[0].Group, some, broker.NewBareDecoder(), put)
+			candidates = append(candidates, label)
+		}
+	}
+	find := func(op vsr.Op) iter.Seq2[volume.Label, error] {
+		return func(yield func(volume.Label, error) bool) {
+			for _, l := range candidates {
+				if l.First <= op && op <= l.Last && !yield(l, nil) {
+					return
+				}
+			}
+		}
+	}
+	for _, v := range proved {
+		labels, err := volume.Cover(v.Label, state.Spent, find, &trueSource{store: a.store})
+		if err != nil {
+			g.failf("A2: the volume from op %d is not found in a second backup: %v", v.First, err)
+		}
+		command := broker.AppendRelist(nil, &archived.Relisting{Head: v.Head.Name, Last: v.Last, Store: storeURL, Labels: labels})
+		if g.command(command); w.chance(0.2) {
+			w.self.after(2*w.while(), func() { g.command(command) })
+		}
+	}
 }
 
 // forged returns a hash chain that differs from some entries only in a field that no row shows.
@@ -246,6 +305,7 @@ func (d forgetfulDecoder) Decode(writes []wire.Record, e *vsr.Entry, want func([
 type shelf struct {
 	*archive
 	group int
+	put   func(*blocks.Writer) error
 }
 
 func (s shelf) Begin(of volume.Span, _ bool) (*blocks.Writer, error) {
@@ -255,7 +315,7 @@ func (s shelf) Begin(of volume.Span, _ bool) (*blocks.Writer, error) {
 	return blocks.NewWriter(o, nil), nil
 }
 
-func (s shelf) Put(o *blocks.Writer) error { return s.store.put(o) }
+func (s shelf) Put(o *blocks.Writer) error { return s.put(o) }
 
 // hold keeps all that a copy of a group's disks may need.
 func (a *archive) hold(group int) {

@@ -20,7 +20,7 @@ func TestArchiveSeeds(t *testing.T) {
 	t.Parallel()
 	always := []string{"archive: volume proved", "archive: disk trimmed", "archive: record read", "archive: gap copied again"}
 	for focus, paths := range map[string][]string{
-		"archive,readers":   {"archive: reader told of damage", "archive: object pruned", "archive: volume released", "archive: a put stored nothing", "topics: record discarded"},
+		"archive,readers":   {"archive: reader told of damage", "archive: object pruned", "archive: volume released", "archive: a put stored nothing", "archive: volume relisted", "topics: record discarded"},
 		"archive,full-disk": {"kept: records copied", "fault: store hangs", "fault: store is one host's own", "fault: backup makes wrong volumes"},
 		"archive,salvage":   {"archive: salvaged", "restored every disk"},
 		"archive,split":     {"archive: inherited"},

@@ -37,24 +37,36 @@ type provedVolume struct {
 
 // learnArchive follows an entry.
 func (o *oracle) learnArchive() {
-	listed := o.reference.Archiving().Proved()
-	for len(o.proved) > 0 && (len(listed) == 0 || o.proved[0].Volume != listed[0]) {
-		if o.proved[0].Commit > o.reference.Skips().Next(o.reference.Floor())-1 {
-			o.w.failf("A2: the state has dropped the volume through commit %d, and the floor is %d", o.proved[0].Commit, o.reference.Floor())
-		}
-		o.proved = o.proved[1:]
+	listed, next := o.reference.Archiving().Proved(), o.reference.Skips().Next(o.reference.Floor())
+	if slices.EqualFunc(listed, o.proved, func(v archived.Volume, known provedVolume) bool { return v == known.Volume }) {
+		return
+	}
+	var proved []provedVolume
+	var was archived.Volume // the last so far
+	if len(o.proved) > 0 {
+		was = o.proved[len(o.proved)-1].Volume
+	}
+	if was.Commit >= next && (len(listed) == 0 || listed[len(listed)-1].Last < was.Last) {
+		o.w.failf("A2: the state has dropped the volume through commit %d, and the floor is %d", was.Commit, o.reference.Floor())
+	} else if len(o.proved) > 0 && o.proved[0].Commit < next {
 		o.w.count("archive: volume released", 1)
 	}
-	for _, v := range listed[len(o.proved):] {
-		if n := len(o.proved); n == 0 && o.log[v.First-1].first > o.reference.Skips().Next(o.reference.Floor()) || n > 0 && v.First != o.proved[n-1].Last+1 {
+	for i, v := range listed {
+		if i == 0 && o.log[v.First-1].first > next || i > 0 && v.First != listed[i-1].Last+1 {
 			o.w.failf("A2: entries are missing before the proved volume from op %d", v.First)
 		}
-		if readers := bits.OnesCount(o.w.cluster.archive.store.readers[v.Head.Name]); readers <= o.w.plan.Replicas/2 {
+		if known := slices.IndexFunc(o.proved, func(p provedVolume) bool { return p.Volume == v }); known >= 0 {
+			proved = append(proved, o.proved[known])
+			continue
+		}
+		if readers := bits.OnesCount(o.w.cluster.archive.store.readers[v.Head.Name]); v.Last <= was.Last {
+			o.w.count("archive: volume relisted", 1)
+		} else if o.w.count("archive: volume proved", 1); readers <= o.w.plan.Replicas/2 {
 			o.w.failf("A1: the volume from op %d is proved, and only %d replicas have read it", v.First, readers)
 		}
-		o.proved = append(slices.Clip(o.proved), provedVolume{v, o.checkVolume(&v)})
-		o.w.count("archive: volume proved", 1)
+		proved = append(proved, provedVolume{v, o.checkVolume(&v)})
 	}
+	o.proved = proved
 }
 
 // A trueSource reads what the store has, whatever its faults, and notes the objects' names.
@@ -90,7 +102,7 @@ func (o *oracle) checkVolume(v *archived.Volume) []string {
 			entries, err = r.Entries(rows[0])
 		}
 		own := &o.log[op-1].entry
-		if err == nil && !bytes.Equal(entries[op-entries[0].Op].Bytes, own.Bytes) {
+		if err == nil && (!bytes.Equal(entries[op-entries[0].Op].Bytes, own.Bytes) || entries[len(entries)-1].Op > v.Last) {
 			err = errors.New("an entry differs from the log's")
 		}
 		decoder.Decode(nil, own, func(topic []byte) bool {

@@ -44,16 +44,18 @@ var storeFaults = []struct {
 	{"store is down", func(s *objectStore) { s.downUntil = s.w.now + 2*s.w.while() }},
 	{"store gives wrong bytes", func(s *objectStore) { s.badReadsUntil = s.w.now + s.w.while() }},
 	{"store loses puts", func(s *objectStore) { s.badPutsUntil = s.w.now + s.w.while() }},
-	{"store is set back", func(s *objectStore) {
-		until, share := s.w.now+s.w.while(), pick(s.w.rand, 0.05, 1)
-		for _, name := range s.names() {
-			if s.w.chance(share) {
-				s.away[name] = until
-			}
-		}
-	}},
+	{"store is set back", (*objectStore).setBack},
 	{"one host cannot read the store", func(s *objectStore) { s.blind[s.w.victim().index] = s.w.now + 2*s.w.while() }},
 	{"store is one host's own", func(s *objectStore) { s.own, s.ownUntil = s.w.victim().index, s.w.now+2*s.w.while() }},
+}
+
+func (s *objectStore) setBack() {
+	until, share := s.w.now+s.w.while(), pick(s.w.rand, 0.05, 1)
+	for _, name := range s.names() {
+		if s.w.chance(share) {
+			s.away[name] = until
+		}
+	}
 }
 
 func newObjectStore(w *World) *objectStore {

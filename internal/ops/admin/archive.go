@@ -1,11 +1,18 @@
 package admin
 
 import (
+	"bufio"
+	"bytes"
+	"context"
 	"fmt"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/telemetry"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/archived"
+	"corvale.example/harrowgate/internal/replica/broker"
 )
 
 // ArchiveLate is how long a primary may wait for the archive to take more of its log, before status warns.
@@ -110,4 +117,45 @@ func (s Status) archiveMetrics() []telemetry.Metric {
 		telemetry.Counter("archive_requests_total", "Requests to that store for readers.", a.Requests),
 		telemetry.Counter("archive_fetched_bytes_total", "Their bytes.", a.FetchedBytes),
 	}
+}
+
+// Volumes is a group's list of them, with their keys.
+type Volumes struct {
+	List  []byte      `json:"list"` // as in a checkpoint
+	Spent wire.Commit `json:"spent"`
+}
+
+// VolumesOf returns those of a state.
+func VolumesOf(state broker.Archiving) Volumes {
+	var list bytes.Buffer
+	e := flat.NewEncoder(&list)
+	state.Encode(e)
+	_, _ = e.Flush()
+	return Volumes{list.Bytes(), state.Spent}
+}
+
+// Volumes asks the primary for the group's volumes, and for the commit number through which none is read again.
+func (c *Client) Volumes(ctx context.Context) (archived.List, wire.Commit, error) {
+	v, err := askPrimary[Volumes](ctx, c, pathVolumes, struct{}{})
+	if err != nil {
+		return archived.List{}, 0, err
+	}
+	d := flat.NewDecoder(bufio.NewReader(bytes.NewReader(v.List)))
+	return archived.Decode(d), v.Spent, d.Err()
+}
+
+// Relist commits relistings, in order. It may be repeated.
+func (c *Client) Relist(ctx context.Context, all []archived.Relisting) error {
+	const requestBytes = 64 << 10
+	for len(all) > 0 {
+		var encoded [][]byte
+		for size := 0; len(all) > 0 && size < requestBytes; all = all[1:] {
+			encoded = append(encoded, all[0].Append(nil))
+			size += len(encoded[len(encoded)-1])
+		}
+		if _, err := askPrimary[struct{}](ctx, c, pathRelist, encoded); err != nil {
+			return err
+		}
+	}
+	return nil
 }

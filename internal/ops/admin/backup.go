@@ -22,6 +22,8 @@ import (
 const (
 	pathBackup    = "/v1/backup"
 	pathBackupTap = "/v1/backup/tap"
+	pathVolumes   = "/v1/backup/volumes"
+	pathRelist    = "/v1/backup/relist"
 	pathReplaced  = "/v1/backup/replaced"
 
 	// BackupLate is how far behind a following backup may be before status warns.
@@ -38,6 +40,9 @@ type BackupBackend interface {
 	ServeTap(ctx context.Context, conn io.ReadWriter, allowed func() bool)
 	// HearStatement stops the replica for good, if the authority has stated that its cluster is replaced.
 	HearStatement(statement []byte) error
+	// Volumes and Relist return ErrNotPrimary on any replica but the primary. Relist takes encoded archived.Relistings.
+	Volumes(ctx context.Context) (Volumes, error)
+	Relist(ctx context.Context, encoded [][]byte) error
 }
 
 // A Backup is what a following backup has told a group's primary of itself.
@@ -50,6 +55,8 @@ type Backup struct {
 	Copied wire.Commit `json:"copied,omitempty"`
 	// Missing names objects of the archive that a listing of the store has not shown.
 	Missing string `json:"missing,omitempty"`
+	// Uncopied counts the archived entries of which it has no copy yet.
+	Uncopied uint64 `json:"uncopied_entries,omitempty"`
 	// GapFrom and GapTo are the newest stretch of time that cannot be restored.
 	GapFrom time.Time `json:"gap_from,omitzero"`
 	GapTo   time.Time `json:"gap_to,omitzero"`
@@ -129,6 +136,10 @@ func (s *server) routeBackups(mux *http.ServeMux) {
 	}))
 	mux.Handle("POST "+pathReplaced, handle(s, func(_ context.Context, c call[[]byte]) (struct{}, error) {
 		return struct{}{}, backend.HearStatement(c.body)
+	}))
+	mux.Handle("POST "+pathVolumes, handle(s, func(ctx context.Context, _ call[struct{}]) (Volumes, error) { return backend.Volumes(ctx) }))
+	mux.Handle("POST "+pathRelist, handle(s, func(ctx context.Context, c call[[][]byte]) (struct{}, error) {
+		return struct{}{}, backend.Relist(ctx, c.body)
 	}))
 	mux.HandleFunc("GET "+pathBackupTap, func(w http.ResponseWriter, r *http.Request) {
 		operator, err := pki.PeerIdentity(*r.TLS)
@@ -227,7 +238,10 @@ func (b Backup) Warnings() (warnings []string) {
 		warnings = append(warnings, fmt.Sprintf("the backup to %q %s", b.To, b.Describe()))
 	}
 	if b.Missing != "" {
-		warnings = append(warnings, fmt.Sprintf("the archive %q has LOST %q; put that back", b.To, b.Missing))
+		warnings = append(warnings, fmt.Sprintf("the store %q has LOST %q of the archive; put that back", b.To, b.Missing))
+	}
+	if b.Uncopied > 0 {
+		warnings = append(warnings, fmt.Sprintf("the backup to %q has yet to copy %d archived entries, so a restore from it needs the archive's store too", b.To, b.Uncopied))
 	}
 	if b.RecentGap {
 		warnings = append(warnings, fmt.Sprintf("the backup to %q has a GAP: it cannot restore the times between %s and %s", b.To, b.GapFrom.Format(time.RFC3339), b.GapTo.Format(time.RFC3339)))

@@ -9,22 +9,26 @@ import (
 	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/replica/archived"
-	"corvale.example/harrowgate/internal/replica/broker"
 )
 
-// A successor gets the list of archived volumes with the state, and copies none of them. It goes on reading them where they are.
+// A successor gets the list of archived volumes with the state, and copies none of them. It reads them from the backup that it
+// was made from, or after a salvage where they are.
+
+// relistingsPerEntry is for a seam. Most take a few hundred bytes.
+const relistingsPerEntry = 64
 
 // A SharedArchive is the part of one store that a successor's group needs.
 type SharedArchive struct {
-	Store  string           `json:"store"`
-	Bytes  int64            `json:"bytes"` // of log that is nowhere else
-	Claims []archived.Claim `json:"claims"`
+	Store  string          `json:"store"`
+	Bytes  int64           `json:"bytes"` // of log that is nowhere else
+	Claims archived.Claims `json:"claims"`
 	// Hold names the object that keeps the store's own backup from deleting it. Trouble says why that was not stored, or what the store lacks.
 	Hold    string `json:"hold,omitempty"`
 	Trouble string `json:"trouble,omitempty"`
 }
 
-func sharedArchives(state broker.Archiving) (shared []SharedArchive) {
+// SharedArchives returns one for each store of a list.
+func SharedArchives(state archived.List) (shared []SharedArchive) {
 	for _, store := range state.Stores() {
 		s := SharedArchive{Store: store, Claims: state.Claims(store)}
 		for _, v := range state.Proved() {

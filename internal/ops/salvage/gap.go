@@ -9,6 +9,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/archived"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/directory"
 	"corvale.example/harrowgate/internal/replica/past"
@@ -36,6 +37,7 @@ type Seam struct {
 	Map         *wire.Map              // of the new cluster, whose splits the survivor may lack
 	Edges       []int                  // if not nil, the ids of the new cluster's edges. Any others are removed.
 
+	relist  []archived.Relisting
 	shared  wire.Commit
 	lacking []broker.Name
 	// settles, if not 0, is the lineup of a split's child for which the group has kept its log. A log with a hole cannot be kept.
@@ -144,6 +146,13 @@ func (s Seam) entries(head vsr.Header, skip wire.Commit, lead time.Duration, rev
 	}
 	for chunk := range slices.Chunk(s.Facts, commandsPerEntry/8) {
 		add(0, len(chunk), broker.AppendAdopt(make([]byte, vsr.HeaderSize), chunk, nil))
+	}
+	for chunk := range slices.Chunk(s.relist, relistingsPerEntry) {
+		buf := make([]byte, vsr.HeaderSize)
+		for i := range chunk {
+			buf = broker.AppendRelist(buf, &chunk[i])
+		}
+		add(0, len(chunk), buf)
 	}
 	for _, command := range s.Follow {
 		add(0, 1, append(make([]byte, vsr.HeaderSize), command...))

@@ -157,12 +157,17 @@ func (s source) restore(ctx context.Context, from *backup.Archive, c config.Clus
 		}
 		seam.Follow = append(seam.Follow, later...)
 	}
+	var lacked string
+	archive := rebuild.state.Archiving()
+	if seam.relist, lacked, err = from.Relistings(ctx, archive.List, archive.Spent, true); err != nil {
+		return Restored{}, err
+	}
 	seam.Parent = plan.Chain.History
 	report, _, err := rebuild.Graft(seam)
 	if err != nil {
 		return Restored{}, err
 	}
-	report.Unheld, report.Unread, report.Unreadable = found.Unheld, found.Unread, found.Unreadable
+	report.Unheld, report.Unread, report.Unreadable, report.Unarchived = found.Unheld, found.Unread, found.Unreadable, lacked
 	err = errors.Join(formatJustEnough(c, s.place, report.Head.View), s.writeBlocklists(c, &report), s.writeNames(c, group, &report), report.writeWills(c, group))
 	return Restored{group, rebuild.Through, report, plan.Again}, err
 }

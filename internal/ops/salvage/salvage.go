@@ -77,6 +77,8 @@ type Report struct {
 	Holes *Holes `json:"holes,omitempty"`
 	// Archive lists the stores that have its older records, which were not copied.
 	Archive []SharedArchive `json:"archive,omitempty"`
+	// Unarchived describes the first of those that the backup lacks, if it was made from one.
+	Unarchived string `json:"backup_lacks,omitempty"`
 
 	Began  uint64     `json:"-"` // the end of the skipped numbers
 	Shared wire.Place `json:"-"` // Through, with its view

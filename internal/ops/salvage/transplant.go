@@ -65,7 +65,7 @@ func graft(source *store.Store, found vsr.Recovered, target *store.Store, state 
 		found.Meta.Replicas = seam.Replicas // the survivor may be of an earlier lineup
 	}
 
-	stats, keep, local, archive := state.Stats(), base+1, state.LocalFloor(), state.Archiving()
+	stats, keep, local := state.Stats(), base+1, state.LocalFloor()
 	hole, above, err := lastHole(source, found.Checkpoint, state.Skips())
 	if err != nil {
 		return Report{}, err
@@ -140,7 +140,7 @@ func graft(source *store.Store, found vsr.Recovered, target *store.Store, state 
 		Floor: uint64(stats.Floor), Through: uint64(shared), Last: uint64(found.Head.Last), Shared: state.Views().Place(shared),
 		Resumes: uint64(head.Last), Holes: holes, Damaged: found.Damaged || !found.Meta.Whole || holes != nil,
 		Retention: admin.Retention{MaxAgeMS: limits.MaxAge.Milliseconds(), MaxBytes: limits.MaxBytes, MinAgeMS: state.Shared().MinAge().Milliseconds(), Archive: state.Archiving().Store},
-		Archive:   sharedArchives(archive),
+		Archive:   SharedArchives(state.Archiving().List),
 		Topics:    stats.Topics, Consumers: stats.Consumers, Sessions: stats.Table.Sessions, wills: wills,
 		Revocations: len(seam.Revocations) - len(later), Postponed: later, inForce: state.Revocations().Settled(), Head: head, rolledBack: rolledBack,
 	}, target.SaveMeta(vsr.Meta{View: head.View, Keep: keep, Whole: true, Replicas: found.Meta.Replicas})

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"corvale.example/harrowgate/internal/backup"
 	"corvale.example/harrowgate/internal/base/dial"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/auditing"
@@ -103,6 +104,11 @@ func Open(folder config.Cluster) (c *Cluster, err error) {
 
 // From returns the URL of the backup that it follows.
 func (c *Cluster) From() string { return c.mark.From }
+
+// OpenBackup returns that backup, with the key that the replicas were given.
+func (c *Cluster) OpenBackup() (*backup.Archive, error) {
+	return openBackup(c.folder.ReplicaDir(0), c.mark.From)
+}
 
 // Survey asks every node how it stands.
 func (c *Cluster) Survey(ctx context.Context) { c.survey(ctx, c.Nodes) }

@@ -169,17 +169,22 @@ func (m *mirror) open() (err error) {
 }
 
 func (m *mirror) openArchive() (err error) {
-	if m.archive != nil {
-		return nil
-	}
-	archive := new(backup.Archive)
-	if archive.Keys, err = backup.ReadKeys(filepath.Join(m.config.Dir, keyFile)); err == nil || errors.Is(err, fs.ErrNotExist) {
-		archive.Store, err = bucket.Open(m.mark.From)
-	}
-	if err == nil {
-		m.archive = archive
+	if m.archive == nil {
+		m.archive, err = openBackup(m.config.Dir, m.mark.From)
 	}
 	return err
+}
+
+// openBackup takes any key from a replica's folder.
+func openBackup(dir, url string) (_ *backup.Archive, err error) {
+	archive := new(backup.Archive)
+	if archive.Keys, err = backup.ReadKeys(filepath.Join(dir, keyFile)); err == nil || errors.Is(err, fs.ErrNotExist) {
+		archive.Store, err = bucket.Open(url)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return archive, nil
 }
 
 // recallGroups notes the splits that the replica's own log has, since the store may be out of reach.

@@ -149,26 +149,6 @@ func (l List) Gap(spent wire.Commit) Gap {
 	return gap
 }
 
-// A Claim says that a state may need the objects which one group's backup has stored for some entries, in any of its chains.
-type Claim struct {
-	Group int    `json:"group"`
-	First vsr.Op `json:"first"`
-	Last  vsr.Op `json:"last,omitempty"` // 0 stands for all later ones
-}
-
-// Claims returns those of the listed volumes on one store. Each is covered by volumes.
-func (l List) Claims(store string) (claims []Claim) {
-	for i := range l.volumes {
-		v := &l.volumes[i]
-		if n := len(claims); v.Store == store && n > 0 && claims[n-1].Group == v.Group && claims[n-1].Last+1 == v.First {
-			claims[n-1].Last = v.Last
-		} else if v.Store == store {
-			claims = append(claims, Claim{v.Group, v.First, v.Last})
-		}
-	}
-	return claims
-}
-
 // Stores returns the URLs of those that have the listed volumes, oldest first.
 func (l List) Stores() (stores []string) {
 	for i := range l.volumes {
@@ -179,11 +159,12 @@ func (l List) Stores() (stores []string) {
 	return stores
 }
 
-// Needs is what a group's primary tells a backup that fills its archive, or has done so.
+// Needs is what a group's primary tells every backup about one store of its archive.
 type Needs struct {
-	// Claims are those of this state and of all later ones.
-	Claims []Claim `json:"claims"`
-	// Since is where the group logged that its archive is this backup. It is 0 if the group takes no more volumes from it.
+	// Claims are those of this state and of all later ones. Proved are the entries that its replicas read there now.
+	Claims Claims `json:"claims"`
+	Proved Claims `json:"proved,omitempty"`
+	// Since is where the group logged that its archive is this store. It is 0 if the group takes no more volumes from it.
 	Since wire.Commit `json:"since,omitempty"`
 	// Gap is set if the group waits for entries that it has not been offered.
 	Gap *Gap `json:"gap,omitempty"`

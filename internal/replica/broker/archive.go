@@ -16,8 +16,9 @@ import (
 
 // The archive's commands, from format 7 on.
 const (
-	kindOffer = wire.KindBroker + 90 + iota // | since 8 | group 1 | label |
-	kindProof                               // | sound 1 | the name of the volume's head |
+	kindOffer  = wire.KindBroker + 90 + iota // | since 8 | group 1 | label |
+	kindProof                                // | sound 1 | the name of the volume's head |
+	kindRelist                               // | archived.Relisting |
 )
 
 // archiveKey is that of the fact whose value is the archive's URL, or empty.
@@ -41,6 +42,11 @@ func AppendOffer(dst []byte, since wire.Commit, group int, label []byte) []byte 
 // AppendProof appends the command that says whether a volume has been read back whole, and found to be this log's.
 func AppendProof(dst []byte, v *archived.Volume, sound bool) []byte {
 	return (&wire.Command{Kind: kindProof, Body: append([]byte{wire.Flag(sound, 1)}, v.Head.Name...)}).Append(dst)
+}
+
+// AppendRelist appends the command that has a volume's entries read from another store.
+func AppendRelist(dst []byte, r *archived.Relisting) []byte {
+	return (&wire.Command{Kind: kindRelist, Body: r.Append(nil)}).Append(dst)
 }
 
 // Archiving is the state of a group's archive. Any goroutine may read it.
@@ -77,7 +83,8 @@ func (b *Broker) LocalFloor() wire.Commit { return max(b.Floor(), b.archive.Loca
 
 func (b *Broker) archiveCommand() (err error) {
 	a, c := b.Archiving(), wire.NewCursor(b.entry.Command.Body)
-	if b.entry.Command.Kind == kindOffer {
+	switch b.entry.Command.Kind {
+	case kindOffer:
 		since, v := c.Commit(), archived.Volume{Store: a.Store, Group: int(c.U8())}
 		if v.Label, err = volume.ReadLabel(c.Rest()); err != nil {
 			b.entry.Malformed++
@@ -86,7 +93,14 @@ func (b *Broker) archiveCommand() (err error) {
 			return archived.ErrUnwanted // its backup may since have ceased to claim the objects
 		}
 		b.archive, err = a.Offer(v, a.Spent)
-	} else {
+	case kindRelist:
+		r, malformed := archived.ReadRelisting(b.entry.Command.Body)
+		if malformed != nil {
+			b.entry.Malformed++
+			return malformed
+		}
+		b.archive, err = a.Relist(r, a.Spent)
+	default:
 		sound := c.U8() != 0
 		if sound && a.Next() == nil {
 			return errNotYet

@@ -316,7 +316,7 @@ func (c *Cache) note(j job, errs []error) {
 // recheck asks for the damaged part again. Its reader may have stopped, or may go on at another replica.
 func (c *Cache) recheck(list archived.List) {
 	j, volumes := c.damaged, list.Proved()
-	if at := archived.Search(volumes, j.volume); at == len(volumes) || volumes[at].Last != j.volume {
+	if at := archived.Search(volumes, j.volume); at == len(volumes) || volumes[at].Last != j.volume || volumes[at].Store != j.store {
 		c.stats.Damage = nil
 		return
 	}

@@ -109,7 +109,7 @@ func (f *Follower) copyHistory(ctx context.Context, keep vsr.Op) error {
 		if !found {
 			return nil
 		}
-		state, err := f.streamEntries(ctx, first, func(entries []vsr.Entry, state State) (bool, error) {
+		state, err := f.streamEntries(ctx, request{Want: wantEntries, Op: first}, func(entries []vsr.Entry, state State) (bool, error) {
 			f.Tell(fmt.Sprintf("copying old records: entry %d of %d", first, f.held.Head.Op))
 			if len(entries) == 0 {
 				return false, f.leaveLaggingSource()
@@ -141,7 +141,7 @@ func (f *Follower) store(entries []vsr.Entry) (vsr.Header, error) {
 func (f *Follower) copyTail(ctx context.Context, add appender) (State, error) {
 	for {
 		before := f.held.Head.Op
-		state, err := f.streamEntries(ctx, before+1, func(entries []vsr.Entry, state State) (bool, error) { return f.extend(entries, state, add) })
+		state, err := f.streamEntries(ctx, request{Want: wantEntries, Op: before + 1}, func(entries []vsr.Entry, state State) (bool, error) { return f.extend(entries, state, add) })
 		switch {
 		case err != nil:
 			return state, err
@@ -170,7 +170,7 @@ func (f *Follower) checkHead(ctx context.Context, state State) error {
 	if head.Op == 0 || head.Op < state.Keep || f.linked && f.haste.on {
 		return nil
 	}
-	_, err := f.streamEntries(ctx, head.Op, func(entries []vsr.Entry, _ State) (bool, error) {
+	_, err := f.streamEntries(ctx, request{Want: wantEntries, Op: head.Op}, func(entries []vsr.Entry, _ State) (bool, error) {
 		switch {
 		case len(entries) == 0:
 			return false, f.leaveLaggingSource()
@@ -208,8 +208,8 @@ func otherHistory(op vsr.Op) error {
 
 // streamEntries passes pieces to store, at the mover's rate or at twice the rate at which they were
 // written, whichever is faster. So a copy leaves the source's network to writes, and yet gains on them.
-func (f *Follower) streamEntries(ctx context.Context, from vsr.Op, store func([]vsr.Entry, State) (more bool, err error)) (State, error) {
-	return f.stream(ctx, request{Want: wantEntries, Op: from}, func(a answer) (cost time.Duration, more bool, err error) {
+func (f *Follower) streamEntries(ctx context.Context, first request, store func([]vsr.Entry, State) (more bool, err error)) (State, error) {
+	return f.stream(ctx, first, func(a answer) (cost time.Duration, more bool, err error) {
 		entries, size := make([]vsr.Entry, len(a.Entries)), 0
 		for i, b := range a.Entries {
 			if entries[i], err = vsr.DecodeEntry(b); err != nil {

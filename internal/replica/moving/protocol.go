@@ -15,6 +15,7 @@ import (
 	"encoding/gob"
 	"io"
 
+	"corvale.example/harrowgate/internal/replica/archived"
 	"corvale.example/harrowgate/internal/replica/clock"
 	"corvale.example/harrowgate/internal/replica/lineup"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -42,6 +43,8 @@ type request struct {
 	Op     vsr.Op
 	Offset int64
 	Since  uint64 // of the asker's move
+	// Archived says that a tap wants the entries even if only the archive has them.
+	Archived bool
 	// Address is where its peers will dial the asker.
 	Address   string
 	Offer     lineup.Offer // for wantFork and wantWithdrawal
@@ -74,7 +77,8 @@ type State struct {
 	Primary int // -1 if it knows of none
 	// The log is committed through Applied, and retained from Keep.
 	Applied, Checkpoint, Keep vsr.Op
-	Book                      []byte // where the replicas are
+	Archived                  archived.Claims // the entries that it reads from the archive
+	Book                      []byte          // where the replicas are
 	Clock                     clock.Count
 
 	Current, Next, Given vsr.Lineup // as in lineup.State

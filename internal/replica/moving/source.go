@@ -52,6 +52,8 @@ type Source struct {
 	Replica Replica
 	Disk    vsr.Disk
 	Clock   Clock
+	// Archive, which only taps need, reads some entries from the proved volume that has an op. It returns none if there is no such volume.
+	Archive func(ctx context.Context, from vsr.Op) ([]vsr.Entry, error)
 
 	mu        sync.Mutex
 	asked     [vsr.MaxReplicas]time.Time // when each mover last asked for a turn
@@ -105,7 +107,7 @@ func (s *Source) grant(ctx context.Context, mover int, r *request, a *answer) (e
 	case !a.Serving:
 		return fmt.Errorf("replica %d is not serving", s.Index)
 	case r.Want == wantEntries:
-		return s.read(r.Op, a)
+		return s.read(ctx, r, a)
 	case r.Want == wantCheckpoint:
 		if a.Chunk, err = s.Disk.CheckpointChunk(r.Op, r.Offset, pieceBytes); a.Chunk.Op > a.Applied {
 			a.Chunk, err = vsr.Chunk{}, fmt.Errorf("replica %d has a checkpoint beyond what it may lend", s.Index)
@@ -137,11 +139,17 @@ func (s *Source) grant(ctx context.Context, mover int, r *request, a *answer) (e
 }
 
 // read gives only committed entries, since the copy could not take any back.
-func (s *Source) read(from vsr.Op, a *answer) error {
-	if from > a.Applied {
+func (s *Source) read(ctx context.Context, r *request, a *answer) (err error) {
+	if r.Op > a.Applied {
 		return nil
 	}
-	entries, err := s.Disk.Read(from, pieceBytes)
+	var entries []vsr.Entry
+	if r.Archived && r.Op < a.Keep && s.Archive != nil {
+		entries, err = s.Archive(ctx, r.Op)
+	}
+	if len(entries) == 0 && err == nil {
+		entries, err = s.Disk.Read(r.Op, pieceBytes)
+	}
 	for _, e := range entries {
 		if e.Op <= a.Applied {
 			a.Entries = append(a.Entries, e.Bytes)

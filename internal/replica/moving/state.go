@@ -2,6 +2,7 @@ package moving
 
 import (
 	"corvale.example/harrowgate/internal/replica"
+	"corvale.example/harrowgate/internal/replica/archived"
 	"corvale.example/harrowgate/internal/replica/clock"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -13,6 +14,7 @@ func StateOf(n *replica.Node) State {
 		View: status.View, Primary: status.Primary, Checkpoint: status.Checkpoint, Keep: status.Keep, Clock: n.Clock().Told(),
 		Current: lineups.Current.Number, Next: lineups.Next.Number, Given: lineups.Given, Fork: lineups.Fork,
 		Elected: n.Succession().Elected(), Ended: lineups.Current.Number > status.View.Lineup(),
+		Archived: archived.ClaimsOf(n.Archive().Proved(), ""),
 	}
 	if s.Applied, s.Serving = n.Succession().Lendable(); s.Ended {
 		s.Primary = -1

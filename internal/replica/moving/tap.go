@@ -5,8 +5,10 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"time"
 
+	"corvale.example/harrowgate/internal/replica/archived"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -62,11 +64,20 @@ func (t *Tap) State(ctx context.Context) (State, error) { return t.f.chooseSourc
 
 // Entries passes consecutive committed entries to take, in pieces. It returns ErrLeftBehind if no replica has the next one any more.
 func (t *Tap) Entries(ctx context.Context, from, through vsr.Op, take func([]vsr.Entry) error) error {
+	return t.entries(ctx, from, through, false, take)
+}
+
+// WithArchived is Entries, but the replicas also read from their archive.
+func (t *Tap) WithArchived(ctx context.Context, from, through vsr.Op, take func([]vsr.Entry) error) error {
+	return t.entries(ctx, from, through, true, take)
+}
+
+func (t *Tap) entries(ctx context.Context, from, through vsr.Op, withArchived bool, take func([]vsr.Entry) error) error {
 	f := &t.f
 	var failures int
 	var released bool
 	for gained := f.Clock.Now(); from <= through; {
-		state, err := f.streamEntries(ctx, from, func(entries []vsr.Entry, _ State) (bool, error) {
+		state, err := f.streamEntries(ctx, request{Want: wantEntries, Op: from, Archived: withArchived}, func(entries []vsr.Entry, _ State) (bool, error) {
 			if len(entries) == 0 {
 				return false, nil
 			}
@@ -81,7 +92,8 @@ func (t *Tap) Entries(ctx context.Context, from, through vsr.Op, take func([]vsr
 			}
 		}
 		if isSetback(err) {
-			failures, released = failures+1, released || state.Serving && from < state.Keep
+			inArchive := withArchived && slices.ContainsFunc(state.Archived, func(c archived.Claim) bool { return c.First <= from && from <= c.Last })
+			failures, released = failures+1, released || state.Serving && from < state.Keep && !inArchive
 			if failures <= len(f.peers) {
 				continue
 			} else if released {

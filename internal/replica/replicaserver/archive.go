@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 
+	"corvale.example/harrowgate/internal/archive/volume"
 	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/ops/admin"
@@ -13,6 +14,7 @@ import (
 	"corvale.example/harrowgate/internal/replica/archived"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/coldlog"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 // stores reads the archive's stores for the node. It only ever reads.
@@ -52,6 +54,53 @@ func (s *stores) read(r coldlog.Request) ([]byte, error) {
 		return nil, failure
 	}
 	return nil, err
+}
+
+// tapBytes is about how much of the archive one answer to a tap has.
+const tapBytes = 16 << 20
+
+// entries implements moving.Source.Archive. It passes the cache by, which is the readers'.
+func (s *stores) entries(_ context.Context, from vsr.Op) ([]vsr.Entry, error) {
+	var volumes []archived.Volume
+	s.server.enter(func() { volumes = s.server.node.Archive().Proved() })
+	at := archived.Search(volumes, from)
+	if at == len(volumes) || volumes[at].First > from {
+		return nil, nil
+	}
+	v := &volumes[at]
+	entries, err := volume.ReadFrom(volume.Direct(func(name string, offset, length int) ([]byte, error) {
+		return s.read(coldlog.Request{Store: v.Store, Name: name, Offset: offset, Length: length})
+	}), &v.Label, from, tapBytes)
+	if err != nil {
+		return nil, fmt.Errorf("in the archive %s, %w", v.Store, err)
+	}
+	return entries, nil
+}
+
+func (b backend) Volumes(context.Context) (admin.Volumes, error) {
+	var state broker.Archiving
+	var err error
+	b.enter(func() { state, err = b.node.Archive().Archiving, b.check(admin.Change{}) })
+	return admin.VolumesOf(state), operatorError(err)
+}
+
+func (b backend) Relist(ctx context.Context, encoded [][]byte) error {
+	var commands []byte
+	var store string
+	for _, text := range encoded {
+		r, err := archived.ReadRelisting(text)
+		if err != nil {
+			return operatorError(err)
+		}
+		commands, store = broker.AppendRelist(commands, &r), r.Store
+	}
+	// The labels have keys, which the audit trail must not show.
+	commands, count := b.audited(ctx, map[string]any{"switch_archive": map[string]any{"to": store, "volumes": len(encoded)}}, commands, len(encoded))
+	_, err := b.commit(ctx, func() error { return b.check(admin.Change{Configure: &admin.Configure{Archive: &store}}) }, commands, count)
+	if errors.Is(err, archived.ErrNotListed) { // its records have been read meanwhile
+		return nil
+	}
+	return err
 }
 
 // takeOffer logs a backup's volumes, and reports whether it has.

@@ -273,11 +273,12 @@ func (s *server) begin(asked, life context.Context, disk *store.Store, found vsr
 }
 
 func (s *server) makeNode(life context.Context, disk *store.Store, found vsr.Recovered) {
-	s.store, s.source = disk, moving.Source{Index: s.config.Index, Replica: host{s}, Disk: disk, Clock: moving.SystemClock{}}
+	archive := &stores{life: life, server: s}
+	s.store, s.source = disk, moving.Source{Index: s.config.Index, Replica: host{s}, Disk: disk, Clock: moving.SystemClock{}, Archive: archive.entries}
 	node, memory := nodeConfig(s.config), newMemoryGauge(s.config.TableMemory)
 	s.running.Go(func() { memory.watch(life) })
 	node.OnCopy, node.TableMemory = s.openPast(), memory.bytes.Load
-	node.Fetch = (&stores{life: life, server: s}).fetch
+	node.Fetch = archive.fetch
 	s.openNames()
 	s.node = replica.New(node, s, disk, found)
 	s.revocations.node, s.carrier = s.node, newCarrier(s)
