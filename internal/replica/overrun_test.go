@@ -358,7 +358,9 @@ func TestCommitsThatFreeNothingStopBeforeTheReserveIsGone(t *testing.T) {
 
 func TestCommitsThatFreeNothingLeaveTheEndOfAFileSystemsReserve(t *testing.T) {
 	b, _ := newBystander(t)
-	b.shrink(reserve(tinyBudget)*14/100, 0, 1, 2)
+	for range 2 { // the first time, the stores give up their third checkpoint files
+		b.shrink(reserve(tinyBudget)*14/100, 0, 1, 2)
+	}
 	expect(t, "commits", b.creepFor(2*settleTime), 0)
 }
 

@@ -3,5 +3,3 @@
 Four seeds with an archive failed at `3ebbda38`, and none has been mended. [Their table](../archive.md#measurements) says what is known.
 
 With a site's fault forced on every seed, one run in 3,273 had no commit for 3.9 s. [Its primary had just been starved of processor time](../paths-between-replicas.md#when-the-fault-moves), so ordinary seeds may meet that too.
-
-Seed 710007891 fails at `9c118e54`, alone among 16,853. A replica that was rebuilt on a full disk of 48 KiB has no room for the retained log, and never rejoins. It is not traced.

@@ -139,6 +139,8 @@ func (s *Store) Rebase(at vsr.Header, state io.WriterTo) error {
 }
 
 func (s *Store) writeCheckpoint(at vsr.Header, state io.WriterTo) error {
+	s.checkpointing.Store(true)
+	defer s.checkpointing.Store(false)
 	if err := s.reuseOlderCheckpoint(); err != nil {
 		return err
 	}

@@ -34,6 +34,11 @@ func (s *Store) MakeRoom(budget, wantFree int64) error {
 		size := s.current().size
 		s.lean = free < wantFree || s.scratchSize == 0 && usage.Used()+size > budget || (keptCheckpoints+1)*size > budget/leanShare
 		s.mu.Unlock()
+		if dropped, err := s.dropThirdCheckpoint(); err != nil {
+			return err
+		} else if dropped {
+			continue
+		}
 		if free >= wantFree {
 			return nil
 		}
@@ -121,6 +126,26 @@ func (s *Store) reuseOlderCheckpoint() error {
 		return err
 	}
 	return s.fs.SyncDir()
+}
+
+// dropThirdCheckpoint deletes the idle file for the next checkpoint, if that is to overwrite the older one instead.
+func (s *Store) dropThirdCheckpoint() (dropped bool, _ error) {
+	if !s.publishing.TryLock() { // its holder may wait for the device, and the next check comes soon
+		return false, nil
+	}
+	defer s.publishing.Unlock()
+	s.mu.Lock()
+	if dropped = s.lean && s.scratchSize > 0 && len(s.checkpoints) == keptCheckpoints && !s.checkpointing.Load(); dropped {
+		s.scratchSize = 0
+	}
+	s.mu.Unlock()
+	if !dropped {
+		return false, nil
+	}
+	if err := s.fs.Remove(scratchName); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	}
+	return true, nil
 }
 
 // makeRoomForIncoming deletes the checkpoint before the current one, if space is short.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"io"
 	"testing"
 
 	"corvale.example/harrowgate/internal/base/vfs"
@@ -79,4 +80,37 @@ func TestDeadSegmentsGoWhenTheirRoomIsWanted(t *testing.T) {
 	}
 	r.crash(42, false)
 	r.holds(1, 42)
+}
+
+// A replica that has no room stores no entry, so no later checkpoint comes to free the file.
+func TestAThirdCheckpointFileGoesOnceItIsNoLongerAfforded(t *testing.T) {
+	r := memRig(t)
+	r.add(3)
+	for op := vsr.Op(1); op <= 3; op++ {
+		r.checkpoint(op, "state")
+	}
+	three := r.Usage().Checkpoints
+	if check(t, r.MakeRoom(100*three, 0)); len(r.files("checkpoint")) != 3 {
+		t.Fatalf("with room to spare there are the files %v", r.files("checkpoint"))
+	}
+	check(t, r.MakeRoom(2*three, 0))
+	if files := r.files("checkpoint"); len(files) != 2 || len(r.files(checkpointPrefix)) != 2 || r.Usage().Checkpoints != three*2/3 {
+		t.Errorf("there are the files %v, which count as %d bytes of the earlier %d", files, r.Usage().Checkpoints, three)
+	}
+}
+
+type writerTo func(io.Writer) (int64, error)
+
+func (w writerTo) WriteTo(out io.Writer) (int64, error) { return w(out) }
+
+func TestMakingRoomSparesTheCheckpointThatIsBeingWritten(t *testing.T) {
+	r := memRig(t)
+	r.add(4)
+	for op := vsr.Op(1); op <= 3; op++ {
+		r.checkpoint(op, "state")
+	}
+	check(t, r.WriteCheckpoint(r.want[4].Header, writerTo(func(io.Writer) (int64, error) { return 0, r.MakeRoom(1, 0) })))
+	if len(r.files(checkpointName(4))) != 1 {
+		t.Errorf("there are the files %v", r.files("checkpoint"))
+	}
 }

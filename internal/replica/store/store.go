@@ -97,8 +97,10 @@ type Store struct {
 
 	// publishing is held while checkpoint files change names. Take it before mu.
 	publishing sync.Mutex
-	received   *checkpoint // verified and synced, but not yet installed
-	overflow   *memoryFile // its contents, if they have yet to be written: see overflow.go
+	// checkpointing is set while a checkpoint is being written.
+	checkpointing atomic.Bool
+	received      *checkpoint // verified and synced, but not yet installed
+	overflow      *memoryFile // its contents, if they have yet to be written: see overflow.go
 
 	// writingMeta is held while a meta file is written.
 	writingMeta sync.Mutex
