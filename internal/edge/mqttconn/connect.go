@@ -69,17 +69,17 @@ func (c *Conn) register(defers bool) {
 	if c.watched {
 		part.Lease, part.Will = c.config.Lease, c.will
 	}
-	c.command = c.registration(c.config.Nonce, c.config.Since, &part)
+	c.command = registration(c.config.Nonce, c.config.Since, &part)
 }
 
 // rejoin asks for a session in which to store what is left of the messages, after the cluster has forgotten the
 // last for lack of room. With a since of 0 it is refused if the client has any, so nothing is stored out of order.
 func (c *Conn) rejoin() {
 	nonce := xxh3.Hash128Seed(c.config.Nonce[:], uint64(c.submits))
-	c.command = c.registration(nonce.Bytes(), 0, &wire.MQTTCommand{Client: c.client, Clean: true, Rejoins: c.watched})
+	c.command = registration(nonce.Bytes(), 0, &wire.MQTTCommand{Client: c.client, Clean: true, Rejoins: c.watched})
 }
 
-func (c *Conn) registration(nonce wire.Nonce, since wire.Commit, part *wire.MQTTCommand) *command {
+func registration(nonce wire.Nonce, since wire.Commit, part *wire.MQTTCommand) *command {
 	part.Spares, part.Lapses = true, true
 	return &command{Submit: wire.Submit{Nonce: nonce, Since: since, Window: wire.MaxWindow, Tenure: wire.Yield, MQTT: part.Append(nil)}}
 }

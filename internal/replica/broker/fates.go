@@ -64,7 +64,7 @@ func (b *Broker) answerFleet(dst []byte, call fates.Call, result wire.Result, re
 		a.Data = append(a.Data, "; if it was sent in the time that a salvage has lost, gateways may have had it"...)
 	}
 	if a.Result == wire.OK && call.Op == wire.FleetSend && len(dst) <= mostPageBytes {
-		a.Data = unknownRecipients(&call.Part, b.topicLog.Follows).Data()
+		a.Data = unknownRecipients(&call.Part, b.topicLog.Register().Follows).Data()
 	}
 	return a.Append(dst)
 }

@@ -65,6 +65,6 @@ func (b *Broker) follow(body []byte) error {
 			return err
 		}
 	}
-	b.topicLog.NoteRegister(from, to)
+	b.topicLog.Register().Note(from, to)
 	return nil
 }

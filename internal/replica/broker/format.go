@@ -20,7 +20,7 @@ func (b *Broker) Err() error { return b.err }
 func (b *Broker) enterFormat(format wire.Format) {
 	old := b.entry.Format
 	if old.Has(rule.ReleaseByTopic) && !old.Has(rule.UnsureRegisterKeepsRecords) && format.Has(rule.AwaitedRegister) {
-		b.topicLog.AwaitRegister()
+		b.topicLog.Register().Await()
 	}
 	stopped := !old.Has(rule.CountedClockJumps) && format.Has(rule.FarDeadlines) || !old.Has(rule.FarDeadlines) && format.Has(rule.StopFromFormat5)
 	if stopped && old.Has(rule.Deadlines) {

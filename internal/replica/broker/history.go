@@ -77,6 +77,6 @@ func (b *Broker) beginHistory(id, parent [16]byte, shared wire.Commit) {
 	})
 	b.fates.Salvage(shared)
 	b.table.Disown(b.entry.At)
-	b.disownMQTT()
+	b.mqtt.Disown(b.entry.Format, b.entry.At)
 	_ = b.lineups.CallOff(b.lineups.Given) // it fails if none is planned
 }

@@ -99,8 +99,6 @@ func (b *Broker) finishMQTT(parts []Part, elapsed time.Duration) {
 	}
 }
 
-func (b *Broker) disownMQTT() { b.mqtt.Disown(b.entry.Format, b.entry.At) }
-
 // Expiring reports whether some MQTT session, lease or delay of a will may run out, which it does only as entries move log time on.
 func (b *Broker) Expiring() bool { return b.mqtt.Expiring() || !b.mqtt.Presence.Idle() }
 

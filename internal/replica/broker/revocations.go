@@ -43,7 +43,7 @@ func (b *Broker) endHold(v wire.Revocation, name []byte) {
 // A certificate that outlives the revocation was issued after its time, and with this group's consent.
 // So the log has every such certificate, unless it has been in doubt since that time.
 func (b *Broker) nameAdopted(v wire.Revocation) {
-	name, follows := b.topicLog.FollowerName(v.Key)
+	name, follows := b.topicLog.Register().NameOf(v.Key)
 	if follows && !b.lineage.Frozen() && v.IssuedBefore > b.lineage.DoubtedUntil() && v.IssuedBefore == b.revocations.Before(&v.Key) {
 		if b.revocations.NoteName(v.Key, []byte(name)) {
 			b.endHold(v, []byte(name))

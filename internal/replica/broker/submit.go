@@ -5,6 +5,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/answer"
 	"corvale.example/harrowgate/internal/replica/apply"
+	"corvale.example/harrowgate/internal/replica/topiclog"
 	"corvale.example/harrowgate/session"
 )
 
@@ -101,7 +102,7 @@ func (b *Broker) write(at wire.Commit, id wire.SessionID, i int) (value uint64, 
 		v.session = id
 	}
 	b.verdict.add(v)
-	b.entry.Fold(b.topicLog.DigestMark(ref, name)+offset, uint64(at))
+	b.entry.Fold(topiclog.DigestMark(b.entry.Format, ref, name)+offset, uint64(at))
 	return offset, false
 }
 

@@ -43,7 +43,7 @@ func (st *State) startFor(prefix []byte, from wire.Place) (start wire.Place, lac
 	case !st.entry.Format.Has(rule.DatedLosses):
 		start.Accepted = lastLost // a waiver
 	case lastLost != 0:
-		start.Accepted = st.moment(st.entry.At)
+		start.Accepted = st.release.moment(st.entry.At)
 	}
 	return start, logread.LacksNone
 }

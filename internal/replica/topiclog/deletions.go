@@ -108,7 +108,7 @@ func (st *State) visitToDelete(d *deletion, ref flat.Ref) bool {
 	r.gaps.forget(ref, t.last)
 	e, _ := r.ledger.topic(ref)
 	if !t.empty() {
-		e.loss = st.markRelease(st.topics.name(ref), e, t.last, true, st.moment(st.entry.Commit)+1)
+		e.loss = st.markRelease(st.topics.name(ref), e, t.last, true, st.release.moment(st.entry.Commit)+1)
 	} else if st.entry.Format.Has(rule.DatedLosses) {
 		e.loss = markLoss(e.loss.moment(t.last), true)
 	}

@@ -38,13 +38,6 @@ var Unsure = RegisterMark{Hash: 1}
 // until a follow command from size 0 replaces this mark.
 var Awaited = RegisterMark{Hash: 2}
 
-// AwaitRegister runs when the log passes from format 2 or 3 to format 6.
-func (st *State) AwaitRegister() {
-	if st.follows.told != Unsure {
-		st.follows.told = Awaited
-	}
-}
-
 // A hold is a gateway's claim on the prefixes that it follows.
 //
 // A gateway that was issued the right to follow a prefix is a reader of that prefix
@@ -302,24 +295,4 @@ func (st *State) Follow(f Follower) error {
 		st.entry.Fold(xxh3.HashString(f.Name), f.Issued)
 	}
 	return err
-}
-
-// NoteRegister records that Follow has been told of the register from one size up to a mark.
-func (st *State) NoteRegister(from uint64, to RegisterMark) {
-	if from <= st.follows.told.Size {
-		st.follows.told = to
-	}
-}
-
-// Follows reports whether a gateway has a hold on a topic.
-func (st *State) Follows(gateway string, topic []byte) bool {
-	return st.follows.followed(gateway, asString(topic)) != nil
-}
-
-// FollowerName returns the name of the gateway with a key, if Follow has been told of it.
-func (st *State) FollowerName(key wire.Key) (name string, found bool) {
-	if ref := st.follows.findKey(key); ref != 0 {
-		return st.follows.text(ref).name(), true
-	}
-	return "", false
 }

@@ -51,8 +51,8 @@ func decodeLoss(d *flat.Decoder, format wire.Format, released wire.Commit) lossM
 }
 
 // moment returns one that is not before any loss so far, nor before a commit number. The next loss is after it.
-func (st *State) moment(commit wire.Commit) wire.Commit {
-	if l := st.release.ledger; l != nil {
+func (r *release) moment(commit wire.Commit) wire.Commit {
+	if l := r.ledger; l != nil {
 		return max(commit, l.lastLoss)
 	}
 	return commit
@@ -168,7 +168,7 @@ func (st *State) accepted(said wire.Commit) wire.Commit {
 	if said == wire.BeforeFormat5 && st.entry.Format.Has(rule.DatedLosses) && !st.entry.Format.Has(rule.UndatedAcceptanceIsVoid) {
 		return l.undated
 	}
-	return l.accepted(said, st.moment(st.entry.At))
+	return l.accepted(said, st.release.moment(st.entry.At))
 }
 
 // Account implements logread.Ledger.

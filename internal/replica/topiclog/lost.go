@@ -50,6 +50,6 @@ func (st *State) RemainingThrough(commit wire.Commit) (list []Remaining) {
 // reader from before it is told "truncated". One that skips what is released still gets the topic's other records.
 func (st *State) Lose(topic string, through wire.Commit) {
 	l := st.release.ledger
-	l.lastLoss = st.moment(st.entry.Commit) + 1
+	l.lastLoss = st.release.moment(st.entry.Commit) + 1
 	l.lastDiscard, l.forgotten = l.lastLoss, l.forgotten.with(forgotten{prefix: topic, released: through, loss: markLoss(l.lastLoss, false)})
 }

@@ -70,7 +70,7 @@ func (st *State) describeRefusal(a *wire.Positioned, p *wire.Position) {
 		a.Commit, a.Sure = st.lineage.LastShared(p.Place()), p.View != 0 || st.lineage.Skips().Holds(p.Commit)
 	case a.Result == wire.Truncated:
 		_, lack := st.startFor(p.Prefix, p.Place())
-		a.Commit, a.Accepted, a.Sure = p.Commit, st.moment(st.entry.At), lack == logread.Lacks && p.Share.Count <= 1
+		a.Commit, a.Accepted, a.Sure = p.Commit, st.release.moment(st.entry.At), lack == logread.Lacks && p.Share.Count <= 1
 	default:
 		return
 	}

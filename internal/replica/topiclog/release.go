@@ -58,7 +58,7 @@ func (st *State) releaseTopics(n, mostNew int) {
 		st.beginPass()
 		st.beginListing()
 	}
-	now := st.moment(st.entry.Commit) + 1
+	now := st.release.moment(st.entry.Commit) + 1
 	var buffer [updateBatch]flat.Ref
 	for end := min(s.visited+n, st.topics.slots); s.visited < end && r.ledger.updates.entering < mostNew; {
 		due := buffer[:0]

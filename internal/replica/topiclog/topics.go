@@ -129,8 +129,8 @@ func (st *State) mayMakeTopic() bool {
 func makerOf(credential *wire.Key) uint64 { return flat.Hash(credential) | 1 }
 
 // DigestMark stands for a topic in the digest.
-func (st *State) DigestMark(ref flat.Ref, name []byte) uint64 {
-	if !st.entry.Format.Has(rule.TopicNumbersInDigest) {
+func DigestMark(format wire.Format, ref flat.Ref, name []byte) uint64 {
+	if !format.Has(rule.TopicNumbersInDigest) {
 		return xxh3.Hash(name)
 	}
 	return uint64(ref) << 40
