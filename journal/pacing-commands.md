@@ -79,3 +79,4 @@ A driver's drops are still not reported, so the counters and the spreading of bu
 
 One run alone, on a busy machine, had a p99 of 1.9 s. The target is a median of 1.5. The builds differ in much else, and the cause of the tail is not traced.
 Unlike the prototype, fresh replies go straight to the interface, and one that is refused is dropped after 4 s.
+[Another order](full-interface.md) has since replaced it.

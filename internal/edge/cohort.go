@@ -43,6 +43,15 @@ const (
 	maxCohorts = 512
 )
 
+// Cohort returns a number for that of the connection's credential, or 0 before its first write.
+func (conn *Conn) Cohort() uint64 {
+	co := conn.credential.flow.cohort
+	if co == nil {
+		return 0
+	}
+	return uint64(co.fleet)<<32 | uint64(co.pace)<<24 | uint64(co.size)<<16 | uint64(co.burst)<<8 | 1
+}
+
 func (co *cohort) isStanding(now time.Duration) bool {
 	return co.bytes > 0 && now-co.waitingSince > standingAfter
 }

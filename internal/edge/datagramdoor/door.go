@@ -181,7 +181,7 @@ func (c *counter) sendInBatches(p *datagrams.Parcel, start func(replies int, sen
 
 // A draft is the memory in which a batch of replies is sealed.
 type draft struct {
-	letters [batchSize]letter
+	letters [batchSize]datagrams.Letter
 	space   [batchSize * seal.MaxDatagram]byte
 }
 
@@ -199,7 +199,7 @@ func (c *counter) send(p *datagrams.Parcel, from, to int) {
 			ends := recall.Ends{Edge: netip.AddrPortFrom(route.Edge, 0), Client: route.Gateway}
 			d.Listeners.Registered(recall.Listener{Ends: ends, Dismissal: datagram}, unix+uint32(p.KeptFor(i).Seconds()))
 		default:
-			letters, space = append(letters, letter{datagram: datagram, route: route}), space[len(datagram):]
+			letters, space = append(letters, datagrams.Letter{Datagram: datagram, Route: route, Claim: p.Claim(i)}), space[len(datagram):]
 		}
 	}
 	d.refused.send(letters)
@@ -211,11 +211,11 @@ func (d *Door) Dismiss(l recall.Listener) {
 	if from := l.Edge.Addr(); !from.IsUnspecified() {
 		route.Edge = from
 	}
-	d.refused.send([]letter{{datagram: l.Dismissal, route: route}})
+	d.refused.send([]datagrams.Letter{{Datagram: l.Dismissal, Route: route}})
 }
 
 // transmit is refused.offer.
-func (d *Door) transmit(letters []letter) int {
+func (d *Door) transmit(letters []datagrams.Letter) int {
 	senders := d.outlets
 	if len(senders) == 0 {
 		senders = d.sockets
@@ -226,7 +226,7 @@ func (d *Door) transmit(letters []letter) int {
 	out := d.batches.Get().(*batch)
 	defer d.batches.Put(out)
 	for i := range letters {
-		out.address(i, letters[i].datagram, letters[i].route)
+		out.address(i, letters[i].Datagram, letters[i].Route)
 	}
 	// All the sockets have the same port, and senders that share one contend in the kernel.
 	done, err := senders[int(d.turn.Add(1)%uint32(len(senders)))].transmit(out, len(letters))

@@ -19,12 +19,12 @@ type narrowLink struct {
 
 func newNarrowLink() *narrowLink {
 	n := new(narrowLink)
-	n.spawn, n.offer = func(f func()) { go f() }, func(letters []letter) int {
+	n.spawn, n.offer = func(f func()) { go f() }, func(letters []datagrams.Letter) int {
 		n.lock.Lock()
 		defer n.lock.Unlock()
 		count := min(len(letters), n.room)
 		for _, l := range letters[:count] {
-			n.sent += string(l.datagram)
+			n.sent += string(l.Datagram)
 		}
 		n.room -= count
 		return count
@@ -35,9 +35,9 @@ func newNarrowLink() *narrowLink {
 // reply sends a reply for each character. Capitals are for priority credentials.
 func (n *narrowLink) reply(text string) {
 	buffer := []byte(text)
-	var letters []letter
+	var letters []datagrams.Letter
 	for i, c := range buffer {
-		letters = append(letters, letter{datagram: buffer[i : i+1], route: datagrams.Route{Priority: c < 'a'}})
+		letters = append(letters, datagrams.Letter{Datagram: buffer[i : i+1], Route: datagrams.Route{Priority: c < 'a'}})
 	}
 	n.send(letters)
 	clear(buffer)
@@ -49,47 +49,49 @@ func (n *narrowLink) widen(room int) {
 	n.room = room
 }
 
+func (n *narrowLink) sentSoFar() string {
+	n.lock.Lock()
+	defer n.lock.Unlock()
+	return n.sent
+}
+
 func (n *narrowLink) expect(t *testing.T, want string) {
 	t.Helper()
 	time.Sleep(2 * offerEvery)
-	n.lock.Lock()
-	defer n.lock.Unlock()
-	if n.sent != want {
-		t.Errorf("the interface has sent %q, want %q", n.sent, want)
+	synctest.Wait()
+	if sent := n.sentSoFar(); sent != want {
+		t.Errorf("the interface has sent %q, want %q", sent, want)
 	}
 }
 
-func TestAFullInterfaceGetsPriorityRepliesAndThenTheNewest(t *testing.T) {
+func TestRepliesDoNotPassThoseThatWaitForAFullInterface(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newNarrowLink()
 		n.widen(2)
 		n.reply("abcDe")
 		n.widen(2)
-		n.reply("fg") // they may not pass D, though there is room
-		n.expect(t, "abDg")
+		n.reply("fg") // they may not pass D and c, though there is room
+		n.expect(t, "abDc")
 		n.widen(2)
-		n.reply("h")
-		n.expect(t, "abDghf")
+		n.reply("H")
+		n.expect(t, "abDcHe")
 		n.widen(9)
-		n.expect(t, "abDghfec")
+		n.expect(t, "abDcHefg")
+		waited := n.count.Load()
+		if n.reply("i"); n.sentSoFar() != "abDcHefgi" || n.count.Load() != waited {
+			t.Errorf("once none waits, the interface has sent %q", n.sentSoFar())
+		}
 	})
 }
 
-func TestRefusedRepliesAreKeptWithinLimits(t *testing.T) {
+func TestSendersHelpWithTheRepliesThatWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newNarrowLink()
-		for range maxRefused + 5 {
-			n.reply("a")
-		}
-		n.mu.Lock()
-		if len(n.stacks[1]) != maxRefused {
-			t.Errorf("%d are kept", len(n.stacks[1]))
-		}
-		n.mu.Unlock()
-		time.Sleep(refusedLife)
-		n.reply("b")
-		n.expect(t, "")
+		n.reply("ab")
 		n.widen(9)
-		n.expect(t, "b")
+		if n.reply("cd"); n.sentSoFar() != "ab" {
+			t.Errorf("the interface has sent %q", n.sentSoFar())
+		}
+		n.expect(t, "abcd")
 	})
 }

@@ -82,8 +82,8 @@ func TestGatewaysThatAreGoneCostNoOtherItsReply(t *testing.T) {
 		own := gateway.LocalAddr().(*net.UDPAddr).AddrPort()
 		for i := range byte(100) {
 			gone := datagrams.Route{Gateway: netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 2 + i}), own.Port())}
-			d.refused.send([]letter{{datagram: []byte{i}, route: gone}})
-			d.refused.send([]letter{{datagram: []byte{i}, route: datagrams.Route{Gateway: own}}})
+			d.refused.send([]datagrams.Letter{{Datagram: []byte{i}, Route: gone}})
+			d.refused.send([]datagrams.Letter{{Datagram: []byte{i}, Route: datagrams.Route{Gateway: own}}})
 			var got [1]byte
 			if _, err := gateway.Read(got[:]); err != nil || got[0] != i {
 				t.Fatalf("reply %d: %v, %v", i, got, err)

@@ -61,6 +61,7 @@ type Desk struct {
 	young      []*asker // the requests of the last heldAfter that may get an answer, oldest first
 	older      []*asker // the same for lateHeldAfter
 	assemblies assemblies
+	recent     recentCommits
 	parcel     Parcel
 	reads      []*Read
 	keys       []wire.Key // scratch space
@@ -247,6 +248,7 @@ func (d *Desk) hold(now time.Duration, k *asker) {
 // Tick is due every edge.TickInterval.
 func (d *Desk) Tick(now time.Duration, unix uint32) {
 	d.guard.Tick(unix)
+	d.recent.note(now, d.core.Uplink.Commit())
 	d.dropAssemblies(now)
 	d.young = takeArrivedBy(d.young, now-heldAfter, func(k *asker) {
 		if k.conn.ID() == k.visit && k.conn.CanAwaitAnswer() {

@@ -192,6 +192,31 @@ func TestOneHeldServesAWholeWindow(t *testing.T) {
 	}
 }
 
+func TestRepliesThatAGatewayCanDoWithoutAreMarked(t *testing.T) {
+	g := newBench(t).gateway("meter")
+	g.primary.Forget = false
+	claims := func() (all []Claim) {
+		var p Parcel
+		g.commit()
+		g.desk.Take(&p)
+		for i := range p.Len() {
+			all = append(all, p.Claim(i))
+		}
+		return all
+	}
+	g.arrive(g.seal(write("meter", 1)))
+	g.pass(2 * heldAfter)
+	first := claims()
+	if len(first) != 2 || !first[0].Repeats || first[0].Age != 0 || first[1].Repeats || first[1].Cohort == 0 {
+		t.Fatalf("held and the first answer have %+v", first)
+	}
+	g.pass(time.Second)
+	g.arrive(g.seal(write("meter", 1)))
+	if again := claims(); len(again) != 1 || !again[0].Repeats || (again[0].Age-time.Second).Abs() > 2*commitStep || again[0].Cohort != first[1].Cohort {
+		t.Errorf("the answer to a repeat has %+v", again)
+	}
+}
+
 // A gateway waits for only its latest 64 datagrams.
 func TestAWindowThatWasRepeatedOftenIsAnswered(t *testing.T) {
 	g := newBench(t).gateway("meter")

@@ -19,12 +19,13 @@ type reply struct {
 	start, end int // of its frame
 	mark       uint16
 	hint       bool
+	claim      Claim
 	keptFor    time.Duration // see KeptFor
 }
 
 // stage adds a reply, with a message or without, if the request has paid for it.
-func (p *Parcel) stage(w *way, m wire.Message) (staged bool) {
-	r := reply{route: w.route, start: len(p.frames), mark: w.mark}
+func (p *Parcel) stage(w *way, m wire.Message, claim Claim) (staged bool) {
+	r := reply{route: w.route, claim: claim, start: len(p.frames), mark: w.mark}
 	if m != nil {
 		p.frames = m.Append(p.frames)
 	}
@@ -43,7 +44,7 @@ func (p *Parcel) stage(w *way, m wire.Message) (staged bool) {
 
 func (d *Desk) stage(k *asker, m wire.Message) {
 	w := way{route: k.route, back: k.back, credit: k.credit, mark: d.guard.Mark()}
-	if d.parcel.stage(&w, m) && d.parcel.Len() == 1 {
+	if d.parcel.stage(&w, m, d.claim(k, m)) && d.parcel.Len() == 1 {
 		d.staged()
 	}
 	k.back, k.credit = w.back, w.credit
@@ -69,6 +70,9 @@ func (p *Parcel) Len() int { return len(p.replies) }
 // KeptFor returns 0 if reply i is to be sent. Otherwise it ends a listener's registration, which
 // lasts so long. It is to be kept, and sent only by a later run of the edge, which will lack its keys.
 func (p *Parcel) KeptFor(i int) time.Duration { return p.replies[i].keptFor }
+
+// Claim returns that of reply i.
+func (p *Parcel) Claim(i int) Claim { return p.replies[i].claim }
 
 // Append appends reply i as a datagram, and returns where it goes.
 func (p *Parcel) Append(b []byte, i int, unix uint32, random seal.Random) ([]byte, Route) {

@@ -170,7 +170,7 @@ func (r *Readers) Start(now time.Duration, read *Read) {
 // stageDismissal makes the reply that ends a registration by UDP: see Parcel.KeptFor.
 func (r *Readers) stageDismissal(w way, lasts time.Duration) {
 	w.back.SkipToLast()
-	if r.parcel.stage(&w, &wire.News{Result: wire.RetryLater}) {
+	if r.parcel.stage(&w, &wire.News{Result: wire.RetryLater}, Claim{}) {
 		r.parcel.replies[r.parcel.Len()-1].keptFor = lasts
 		r.staged()
 	}
@@ -207,7 +207,7 @@ type way struct {
 
 func (c *caller) send(m wire.Message) (sent bool) {
 	defer c.readers.staged()
-	return c.readers.parcel.stage(&c.way, m)
+	return c.readers.parcel.stage(&c.way, m, Claim{})
 }
 
 // Tell implements reads.Waker.

@@ -29,6 +29,7 @@ type edgeHost struct {
 	resting bool          // the link to the primary is being left alone, so that batches grow
 	wakeAt  time.Duration // the end of the last rest that the uplink asked for
 	reads   *readSide
+	narrow  *narrowInterface // nil if the interface takes all replies
 
 	// These are scratch space.
 	arrival datagrams.Arrival
@@ -48,6 +49,9 @@ func (e *edgeHost) start() {
 	e.desk = datagrams.NewDesk(e.core, w.fill, func() {})
 	e.links, e.resting, e.reads = make([]*link, len(w.replicas)), false, newReadSide(e)
 	p.every(edge.TickInterval, func() {
+		if e.narrow != nil {
+			e.core.SetThrift(e.narrow.thrift())
+		}
 		e.core.Tick(w.now)
 		e.desk.Tick(w.now, w.unix())
 		e.reads.tick()
@@ -99,7 +103,11 @@ func (e *edgeHost) flush() {
 	e.desk.Take(&e.parcel)
 	for i := range e.parcel.Len() {
 		reply, route := e.parcel.Append(nil, i, w.unix(), w.fill)
-		w.gateways[deviceAt(route.Gateway)].carryReply(reply)
+		if l := (datagrams.Letter{Datagram: reply, Route: route, Claim: e.parcel.Claim(i)}); e.narrow != nil {
+			e.narrow.send(l)
+		} else {
+			e.carryReply(l)
+		}
 	}
 	for i, due := uplink.Due(); due && !e.resting && e.links[i] != nil; i, due = uplink.Due() {
 		l := e.links[i]
@@ -119,6 +127,10 @@ func (e *edgeHost) flush() {
 			l.send(slices.Concat(uplink.TakeCopies(nil, i)...))
 		}
 	}
+}
+
+func (e *edgeHost) carryReply(l datagrams.Letter) {
+	e.w.gateways[deviceAt(l.Route.Gateway)].carryReply(l.Datagram)
 }
 
 // writeTime is the least time between two writes to a link. At scale 1 an edge is seen to
