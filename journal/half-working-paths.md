@@ -64,6 +64,20 @@ Consumers [needed a rule of their own](bugs/consumer-stayed-at-a-lossy-edge.md) 
 I then let the client shorten that allowance by the speed of its last upload. With 40% loss both ways, the longest wait was 8.0 s against 13.8 s, in one run each, and the worst p99 about 1 s in both.
 It was taken out again: an answer to an early part of a window makes a slow link look quick, and cellular gateways would give up uploads.
 
+### Light loss from every edge to the primary
+
+In the simulator, with six random streams, only the edges' packets to the primary were lost. The rule needs a test that is a second late at every edge at once, which light loss seldom gives.
+
+| loss | the primary gave way | longest wait in each 2 s until then |
+|---|---|---|
+| 10% | never, in 24 s | 0.2 to 1.5 s |
+| 25% | in four runs, after 6 to 24 s | 0.2 to 1.9 s |
+| 40% | after 4 to 8 s | up to 1.9 s, which is the most that this method shows |
+| 60% | after 2 to 8 s | the same |
+| all | after 2 to 4 s | the same |
+
+Counting tests that are merely not prompt would move the primary sooner. It was not built, since a busy primary's tests are not prompt either, and a needless handover at the peak costs more.
+
 ## Tests
 
 `internal/lab/sim/lossypath_test.go` compares each fault with a clean cut, and slows the disks to show that nobody is sent away. One seed in ten has an edge whose paths half work until every gateway has been served.

@@ -64,3 +64,12 @@ the warnings about moves, resizes and restores to `clusterstatus`. The help of e
 
 This is a division into packages, and no more. Moves and restores are still functions of a `cli.Operator`, whose fields are now
 exported, and the simulator still does not run them.
+
+## The operator's folder, and the replica
+
+`config.Cluster` had 223 methods, and now has 79. About 60 needed only the folder's path, and became `registry.Folder`. The rules for hosts and sites went to `layout`.
+The 60 or so that make and remake nodes' folders use most of the cluster's fields, so they became functions of package `folders`. That gives a package boundary, and no narrower type.
+A first pass exported `load`, `save` and `rewrite` for them. Those gave way to `Read` and `Edit` on each node's file.
+
+`replica.Node` went from 155 methods to 119. `FormatGate`, `RevocationFeed`, `History`, `stamper` and `sweeping` each own their fields, and read the applied state through one pointer.
+The term, its proposals and the links stay together, since they are the write's path. The 300 fingerprints are unchanged.

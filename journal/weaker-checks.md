@@ -65,6 +65,22 @@ None of them loses a record.
 - **Edges:** two tests went with the rule of doubt. The stories of lossy paths turn off random faults of UDP, so they do not cover both at once.
 - **Older programs:** their tests went with the code that served them. The ledger's tests moved.
 
+### Tests that are gone
+
+A model that removed none of them compared the names of all tests at `9cc0fc74` and `8d985a78`, and the commit that removed each. It did not compare the replacements' bodies.
+
+| of 81 names | what became of them |
+|---|---|
+| 55 | They were expected failures. |
+| 18 | The same commit has a test of the same subject under another name. |
+| 6 | They tested serving beside programs older than 0.6.0, and went with that code. |
+| 2 | They tested the rule of doubt, which the tests of paths replaced. |
+
+### Stories and the random stream
+
+With six other random streams, 21 of the simulator's scripted stories failed at least once, and none on a check of safety. Most then miss a condition of their own set-up, or a limit that was fitted to one stream.
+Two wait for a commit that their own filter of messages forbids when another replica is the candidate. One shows [a real delay](half-working-paths.md#light-loss-from-every-edge-to-the-primary). The rest were not traced.
+
 ## From 0.5.0 to 0.6.0
 
 A model that wrote none of the changes reviewed them, from `d6833629` (0.5.0) to `7ddfc218`. It ran only the test of returning MQTT filters.
