@@ -87,8 +87,15 @@ The same command moves a store, and replaces a lost one without a restore. Nobod
 | An independent test, by a model | A read from a recent time of a prefix whose newest record was archived waited for the store. |
 | Simulator | A Go consumer that had agreed to skip could spread over several connections before the answer, forget that, and be told of the loss again. That needs no archive. |
 
-The simulator's disks have at least 96 KiB in this theme. On 48 KiB, three checkpoints with seventy volumes of 1,000 bytes filled the disk, and a long run can still fill 96 KiB so. A real volume is a sixteenth of the budget, so only a budget under 32 MiB could meet that, with tens of gigabytes archived.
-Its cache grows with the pipeline, since a read needs all the log between an entry and its verdicts at once. A real replica has at least 85 MiB for that.
+The simulator's disks have at least 96 KiB in this theme. On 48 KiB, three checkpoints with seventy volumes of 1,000 bytes filled the disk. A real volume is a sixteenth of the budget, so only a budget under 32 MiB could meet that, with tens of gigabytes archived.
+
+Four of 3,130 seeds failed at `3ebbda38`, with `-focus archive,THEME -replay SEED`. None was a fault of the product.
+
+| theme and seed | cause | mended |
+|---|---|---|
+| `mqtt` 4057 and 4076 | A salvage runs a pass of the sweep, which retired a stale MQTT position before the parent did. Its gateway had the record under another position. | The oracle applies its rule to the successor's positions too. |
+| `kafka` 4035 | Checkpoints with 91 tiny volumes filled the disk. | The model's volumes grow with their number. |
+| `salvage` 4034 | The model offered volumes every 40 ms, without waiting for the last. Offers took two of three entries in a pipeline of 1,024 bytes, and an edge got one request through in each 1.5 s. The lease and the loss, which were suspected, played no part. | The model waits for its offers, as the real process does. |
 
 ## Measurements
 
@@ -101,14 +108,6 @@ Its cache grows with the pipeline, since a read needs all the log between an ent
 | Thirty days at 200,000 writes/s, as a made-up list | 7,543 volumes take 1.24 MB of state. |
 
 No target of speed has been measured: the idle machine had no S3 server.
-
-At `3ebbda38`, 4 of 3,130 seeds failed, with `-focus archive,THEME -replay SEED`:
-
-| theme and seed | cause |
-|---|---|
-| `mqtt` 4057 and 4076 | O10. By reading, the salvage retires a stale MQTT position that the oracle's state has yet to retire. In 4057 no volume was proved. Not confirmed. |
-| `kafka` 4035 | Checkpoints with 91 tiny volumes filled the disk. The model's volumes should grow with their number. |
-| `salvage` 4034 | A gateway with a lease of 150 ms and 15% loss waits 10 s. Not traced. |
 
 ## What remains
 

@@ -17,6 +17,7 @@ import (
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/backup"
+	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/s3test"
 	"corvale.example/harrowgate/internal/ops/config"
@@ -218,6 +219,14 @@ func TestDamageToTheArchiveStopsItsReadersUntilTheObjectIsPutBack(t *testing.T) 
 		}
 	})
 	a.awaitStatus("until an object is put back", "is missing")
+	if _, err := exec.LookPath("kcat"); err == nil {
+		_, pem := a.issueByCommand("tools --role consumer --all-topics")
+		a.addKafkaTopic(1)
+		command := kcat(a.Config.KafkaAddresses()[0], pem, argv("-C -t meters -o beginning -e -q")...)
+		if printed, err := exec.CommandContext(a.ctx(), command[0], command[1:]...).CombinedOutput(); err == nil || !strings.Contains(string(printed), "Invalid message") {
+			t.Errorf("kcat ends with %v: %.200q", err, printed[max(0, len(printed)-200):])
+		}
+	}
 	a.background("backup", "--follow", "--to", a.to)
 	a.awaitStatus("has LOST")
 	for _, piece := range lost {
@@ -230,6 +239,42 @@ func TestDamageToTheArchiveStopsItsReadersUntilTheObjectIsPutBack(t *testing.T) 
 		return nil
 	})
 	a.expectReadingsOf("meters/ --name billing", a.readings)
+}
+
+func TestTheErrorAtLostRecordsGivesACursorPastThemOnSeveralGroups(t *testing.T) {
+	a := startArchiving(t, t.TempDir)
+	a.outgrowDisks()
+	a.resize("split 0")
+	a.write(archiveMeters)
+	a.must(a.endBackup(syscall.SIGTERM))
+	pieces, err := filepath.Glob(filepath.Join(a.to, "*/*/*/*"))
+	a.must(err)
+	list, _, err := a.Admin.Volumes(a.ctx())
+	a.must(err)
+	lost := list.Proved()[len(list.Proved())/2].First + 1
+	for _, piece := range pieces {
+		name, _ := filepath.Rel(a.to, piece)
+		if p, _ := catalog.ParsePiece(name); (p.Prefix == catalog.LogPrefix || p.Prefix == catalog.CopyPrefix) && p.First <= lost && lost <= p.Last {
+			a.must(os.Remove(piece))
+		}
+	}
+	var printed string
+	stops := 0
+	for after := ""; ; stops++ {
+		some, err := a.tryCommand(argv("consume meters/ --name billing --timeout 50s" + after)...)
+		if printed += some; err == nil {
+			break
+		}
+		_, cursor, told := strings.Cut(err.Error(), "WITHOUT those records, read after the cursor ")
+		if !told || stops == 4 {
+			t.Fatalf("%.300s", err.Error()[max(0, len(err.Error())-300):])
+		}
+		after = " --after " + strings.Fields(cursor)[0]
+	}
+	got := slices.DeleteFunc(slices.Clone(a.readings), func(r string) bool { return !strings.Contains("\n"+printed, "\n"+r+" ") })
+	if expectReadings(t, "the reader that went on", printed, got); stops == 0 || len(a.readings)-len(got) > archiveMeters {
+		t.Errorf("after %d stops it has %d readings of %d", stops, len(got), len(a.readings))
+	}
 }
 
 func TestAnArchiveInS3OutlastsItsStoreHangingAndItsBackupsDeath(t *testing.T) {
@@ -332,6 +377,23 @@ func TestEveryOtherBackupIsWholeWithoutTheArchivesStore(t *testing.T) {
 	west.expectReadingsOf("meters/ --name billing", a.readings)
 	a.command([]string{"archive", "switch", "--from", following, "--key", key})
 	a.expectReadingsOf("meters/7/", a.of(7))
+	a.expectReadingsOf("meters/ --name billing", a.readings)
+}
+
+// A file system that is not mounted shows an empty folder, or whatever once was stored beneath it.
+func TestNoRecordMovesToAnotherBackupAtTheArchivesURL(t *testing.T) {
+	stray, mounted := t.TempDir(), filepath.Join(t.TempDir(), "mounted")
+	a := startArchiving(t, t.TempDir)
+	a.command([]string{"backup", "--to", stray})
+	a.must(a.endBackup(syscall.SIGTERM), os.Rename(a.to, mounted))
+	a.commandFails([]string{"backup", "--to", a.to, "--timeout", "1s"}, "which is the cluster's archive")
+
+	a.must(os.RemoveAll(a.to), os.Rename(stray, a.to))
+	end := a.background("backup", "--follow", "--to", a.to)
+	a.awaitStatus("is not the backup that was made the archive")
+	a.must(end(syscall.SIGTERM), os.RemoveAll(a.to), os.Rename(mounted, a.to))
+	a.background("backup", "--follow", "--to", a.to)
+	a.outgrowDisks()
 	a.expectReadingsOf("meters/ --name billing", a.readings)
 }
 

@@ -41,7 +41,7 @@ func archiveChange(ctx context.Context, change *admin.Configure, cluster config.
 	} else if all.Cluster != cluster.ID.String() {
 		return fmt.Errorf("%v has the backup of cluster %s; give this cluster's own", store, all.Cluster)
 	}
-	change.Archive, change.StoreSurvivesASite = new(store.String()), true
+	change.Archive, change.ArchiveOrigin, change.StoreSurvivesASite = new(store.String()), all.Origin, true
 	return nil
 }
 
@@ -56,15 +56,26 @@ func archiveLocally(ctx context.Context, c *local.Cluster, wanted bool, notices 
 		return err
 	}
 	tell := func(notice string) { fmt.Fprintln(notices, "backup:", notice) }
+	opened, ended := make(chan struct{}), make(chan error, 1)
 	go func() {
-		if _, err := (backup.Job{Cluster: c.Config, Store: store, Keep: localKeep, Follow: true, Tell: tell}).Run(ctx); ctx.Err() == nil {
+		_, err := backup.Job{Cluster: c.Config, Store: store, Keep: localKeep, Follow: true, Tell: tell, Opened: func() { close(opened) }}.Run(ctx)
+		if ended <- err; ctx.Err() == nil {
 			tell(err.Error())
 		}
 	}()
 	if primary.Retention.Archive == store.String() {
 		return nil
 	}
-	return c.Groups.Configure(ctx, admin.Configure{Archive: new(store.String()), StoreSurvivesASite: true})
+	select {
+	case err := <-ended:
+		return err
+	case <-opened:
+	}
+	var change admin.Configure
+	if err := archiveChange(ctx, &change, c.Config, store.String(), true); err != nil {
+		return err
+	}
+	return c.Groups.Configure(ctx, change)
 }
 
 // localKeep is the --keep of that backup.

@@ -84,6 +84,7 @@ type Copier struct {
 	binding     binding
 	volumeBytes int64                           // 0 before format 7
 	needs       archived.Needs                  // as of the last round that succeeded, so a stored catalog has its claims
+	impostor    bool                            // another backup belongs at its URL, as the archive
 	elsewhere   atomic.Pointer[archived.Claims] // the entries that the group reads from other stores, but for those of volumes to come
 }
 
@@ -152,7 +153,9 @@ func (c *Copier) Round(ctx context.Context) (caughtUp bool, err error) {
 	chain := cmp.Or(saved.Newest(c.group), new(catalog.Chain)) // another task may have found the store set back
 	c.report.Copied = chain.Commit
 	caughtUp = chain.Restorable() && chain.Head >= vsr.Op(pulse.Op)
-	if _, err := saved.SetBack(c.group); err != nil {
+	if c.impostor {
+		c.report.Trouble = `it is not the backup that was made the archive at this URL; put that one back, or else run "harrowgate retention --archive" again`
+	} else if _, err := saved.SetBack(c.group); err != nil {
 		c.report.Trouble = err.Error()
 	} else if _, err := saved.Plans(time.Time{}); caughtUp && err == nil {
 		c.report.CaughtUp = pulse.Date

@@ -160,7 +160,7 @@ func (m matchReader) read(ctx context.Context, head *volume.Head, op vsr.Op) (en
 		}
 	}
 	r := volume.Reader{Source: &storeSource{ctx: ctx, archive: m.archive}, Head: head}
-	rows, err := r.Needed(max(op, head.First))
+	rows, err := r.Needed(max(op, head.First), pieceBytes)
 	var near []vsr.Entry
 	if err == nil {
 		near, err = r.Entries(rows...)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -18,7 +19,7 @@ import (
 type finder struct {
 	dir   string // the operator's folder
 	id    config.ID
-	asked atomic.Int64 // how often format has
+	asked atomic.Int64 // how often primary has
 
 	mu       sync.Mutex
 	answered *config.Cluster // as it was when a group last answered
@@ -45,22 +46,33 @@ func (f *finder) find(ctx context.Context, try int, answered *config.Cluster) (c
 	return cluster, groups, err
 }
 
-// format returns that of the first group that has a primary.
 func (f *finder) format(ctx context.Context) (wire.Format, error) {
+	primary, err := f.primary(ctx)
+	return wire.Format(primary.Format), err
+}
+
+// isArchive implements Settings.IsArchive.
+func (f *finder) isArchive(ctx context.Context, url string) (bool, error) {
+	primary, err := f.primary(ctx)
+	return primary.Retention.Archive == url || primary.Archive != nil && slices.Contains(primary.Archive.Stores, url), err
+}
+
+// primary returns the status of the first that any group has.
+func (f *finder) primary(ctx context.Context) (admin.Status, error) {
 	_, groups, err := f.find(ctx, int(f.asked.Add(1)-1), nil)
 	if err != nil {
-		return 0, err
+		return admin.Status{}, err
 	}
 	defer groups.Close()
 	for _, group := range groups {
 		looking, cancel := context.WithTimeout(ctx, group.Timeout)
 		primary, failure := group.Primary(looking)
 		if cancel(); failure == nil {
-			return wire.Format(primary.Format), nil
+			return primary, nil
 		}
 		err = cmp.Or(err, failure)
 	}
-	return 0, err
+	return admin.Status{}, err
 }
 
 func (f *finder) remember(answered *config.Cluster) {

@@ -72,7 +72,7 @@ func (j Job) Run(ctx context.Context) (*Writer, error) {
 		renewed, _ := pki.Load(first.File) // a folder with the authority's key needs no such file
 		return cmp.Or(renewed, first)
 	}
-	w, err := NewWriter(bucket.Patient(j.Store, refusalPatience), Settings{j.Cluster.ID.String(), j.Cluster.GroupMap().Roots, j.Recipients, j.Keep, operator, j.finder.format})
+	w, err := NewWriter(bucket.Patient(j.Store, refusalPatience), Settings{j.Cluster.ID.String(), j.Cluster.GroupMap().Roots, j.Recipients, j.Keep, operator, j.finder.format, j.finder.isArchive})
 	if err != nil {
 		return nil, err
 	}

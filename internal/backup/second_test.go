@@ -237,3 +237,18 @@ func TestASalvageKeepsWhatItsGroupsHoldHadBefore(t *testing.T) {
 		t.Error("nothing has been pruned")
 	}
 }
+
+func TestAnotherBackupAtTheArchivesURLOffersNoVolume(t *testing.T) {
+	s := newSecond(t, 1)
+	for _, own := range []bool{false, true} {
+		if s.origin = "another"; own {
+			s.origin = s.w.writer.Catalog().Origin
+		}
+		for range 5 {
+			s.advance()
+		}
+		if offered := len(s.list().All()) > 0; offered != own || own == strings.Contains(s.report.Trouble, "not the backup") {
+			t.Errorf("it is the archive: %v, and has offered volumes: %v, and reports %q", own, offered, s.report.Trouble)
+		}
+	}
+}

@@ -97,7 +97,7 @@ func (w *Writer) readOwn(ctx context.Context) (*catalog.Catalog, []byte, error) 
 	found, stored, err := readCatalog(ctx, w.store)
 	switch {
 	case errors.Is(err, ErrNoBackup) && last.Serial == 0:
-		return last.Clone(), nil, nil
+		return last.Clone(), nil, w.checkNew(ctx)
 	case errors.Is(err, ErrNoBackup):
 		err = fmt.Errorf("%w any more; it goes on when the store is back, or begins anew if you restart it", err)
 	case err != nil:
@@ -109,6 +109,18 @@ func (w *Writer) readOwn(ctx context.Context) (*catalog.Catalog, []byte, error) 
 		err = ErrTakenOver
 	}
 	return found, stored, err
+}
+
+// checkNew fails if a backup that began now would stand in for the archive, as it would beneath a mount point.
+func (w *Writer) checkNew(ctx context.Context) error {
+	if w.settings.IsArchive == nil {
+		return nil
+	}
+	is, err := w.settings.IsArchive(ctx, w.store.String())
+	if is {
+		err = fmt.Errorf("there is no backup in %v, which is the cluster's archive; this goes on when that is mounted or back. If it is lost for good, back up to another URL", w.store)
+	}
+	return err
 }
 
 // takeOver claims a term above all others, and then reads the catalog that it is to go on from.

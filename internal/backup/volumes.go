@@ -68,6 +68,9 @@ func (c *Copier) noteClaims(t *term, pulse *admin.Pulse) archived.Needs {
 	}
 	own := pulse.Archives[c.w.store.String()]
 	t.look(func(all *catalog.Catalog) {
+		if c.impostor = own.Origin != "" && own.Origin != all.Origin; c.impostor {
+			own = archived.Needs{}
+		}
 		unknown := all.Bind(own.Proved...)
 		if unknown { // as after the store was set back
 			c.w.losses.suspect()

@@ -31,7 +31,8 @@ type metered struct {
 	settings backup.Settings
 	copier   *backup.Copier
 
-	archive string   // its URL
+	archive string // its URL
+	origin  string
 	floor   vsr.Op   // the first entry with an unread record
 	lists   []listed // every state of the archive
 }
@@ -93,7 +94,7 @@ func (m *metered) Pulse(ctx context.Context, q admin.PulseQuery) (admin.Pulse, [
 		if all := m.list().All(); len(all) > 0 {
 			first = min(first, all[0].First)
 		}
-		p.Archives = map[string]archived.Needs{m.archive: {Claims: []archived.Claim{{First: first}}, Proved: archived.ClaimsOf(m.list().Proved(), ""), Since: 1, Gap: &gap}}
+		p.Archives = map[string]archived.Needs{m.archive: {Claims: []archived.Claim{{First: first}}, Proved: archived.ClaimsOf(m.list().Proved(), ""), Since: 1, Gap: &gap, Origin: m.origin}}
 	}
 	return p, history, err
 }

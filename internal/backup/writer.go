@@ -40,6 +40,8 @@ type Settings struct {
 	Operator func() *pki.Credential
 	// Format asks the cluster for its format.
 	Format func(context.Context) (wire.Format, error)
+	// IsArchive, if set, asks whether the cluster has or puts archived records at a URL.
+	IsArchive func(ctx context.Context, url string) (bool, error)
 }
 
 // A misfitError says that a store holds a backup which a writer's Settings do not fit.

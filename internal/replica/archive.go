@@ -127,6 +127,7 @@ func (n *Node) ArchiveNeeds() map[string]archived.Needs {
 	if proved := state.Proved(); len(proved) > 0 {
 		first = min(first, proved[len(proved)-1].Last+1)
 	}
+	own.Origin = state.Origin
 	own.Claims, own.Since = append(own.Claims, archived.Claim{Group: n.config.Group, First: first}), state.Since
 	if gap := state.Gap(state.Spent); n.term != nil && n.archivist.wanted(gap.After+1) {
 		own.Gap = &gap

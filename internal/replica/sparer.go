@@ -50,8 +50,8 @@ func (s *sparer) givesUp(now time.Duration, k *broker.Keeping, kept, limit int64
 // watchSpared runs on the primary.
 func (n *Node) watchSpared(now time.Duration) {
 	t, k := n.term, &n.applied.keeping
-	// While writes have room, it harms nobody that the archive's store is slow to give those records.
-	if k.Through < n.applied.archive.Local() && !t.keeper.blocked && !t.refusing {
+	// It harms nobody that the archive's store is slow to give those records, unless writes wait for the space that the limit would free.
+	if local := n.applied.archive.Local(); k.Through < local && !t.keeper.blocked && (!t.refusing || k.Spared <= local) {
 		t.sparer.watching = false
 	} else if t.sparer.givesUp(now, k, k.Bytes-t.keeper.slack.total, n.applied.Limits.MaxBytes) {
 		n.enqueue(sender{numbers: 1}, broker.AppendStopSparing(nil))

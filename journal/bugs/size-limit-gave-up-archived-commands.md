@@ -5,3 +5,5 @@
 - **Cause:** A keeper that finds too many unread records in the archive leaves the store alone for a minute. Spared records waited for the same pause, and are given up after 5 s. A store that hung for that long had the same effect.
 - **Fix:** They have a pause of their own. The 5 s do not run while the keeper waits for the store, unless writes are refused.
 - **Test:** `TestASizeLimitSparesAGatewaysRecordInAnArchiveThatHangs` in the simulator.
+
+The limit still gave them up once writes were refused, even if all that it would take lay in the archive, so that no disk was freed. It now waits then too. `TestASizeLimitSparesAnArchivedRecordWhileTheStoreIsDownAndTheDisksAreFull` shows it.

@@ -197,9 +197,9 @@ func pick(links []link, prefixes [][]byte, kind Kind) (parts []Part, within int)
 	return parts, within
 }
 
-// Needed returns the blocks from that of an op through that of its verdicts, as far as this volume knows and has them.
-func (r Reader) Needed(op vsr.Op) (needed []Row, _ error) {
-	for through := op; op <= min(through, r.Last); {
+// Needed returns the blocks from that of an op through that of its verdicts, as far as this volume knows and has them. It stops once they have so many bytes.
+func (r Reader) Needed(op vsr.Op, bytes int64) (needed []Row, _ error) {
+	for through := op; op <= min(through, r.Last) && bytes > 0; {
 		rows, err := r.RowsFrom(op)
 		if err != nil || len(rows) == 0 {
 			return needed, err
@@ -207,7 +207,9 @@ func (r Reader) Needed(op vsr.Op) (needed []Row, _ error) {
 		if len(needed) == 0 {
 			through = max(op, rows[0].Judged)
 		}
-		needed = append(needed, rows[:min(len(rows), searchOp(rows, through)+1)]...)
+		for i := 0; i < len(rows) && rows[i].First <= through && bytes > 0; i++ {
+			needed, bytes = append(needed, rows[i]), bytes-rows[i].Bytes
+		}
 		op = needed[len(needed)-1].Last + 1
 	}
 	return needed, nil

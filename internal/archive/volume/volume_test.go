@@ -118,7 +118,7 @@ func TestAReaderFindsEveryEntryByItsOpNumberTopicAndDate(t *testing.T) {
 			t.Fatal(err)
 		}
 		for i, e := range entries {
-			rows, _ := r.Needed(e.Op)
+			rows, _ := r.Needed(e.Op, 1<<30)
 			got, err := r.Entries(rows...)
 			if err != nil || got[e.Op-got[0].Op].Sum != e.Sum || got[len(got)-1].Op < e.Op+3 && i+3 < len(entries) && rows[0].Last+3 <= label.Last {
 				t.Fatalf("op %d and its verdicts are not in %+v: %v", e.Op, rows, err)

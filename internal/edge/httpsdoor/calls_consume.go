@@ -306,6 +306,9 @@ func (l *listing) refuse(m *refusalError) {
 		}
 	case wire.Damaged:
 		r.Error = string(m.Data)
+		if past, known := cursor.PastDamage(m.Data, resume.Groups[m.group]); known {
+			r.Error += "; to go on WITHOUT those records, read after the cursor " + resume.With(m.group, past).String()
+		}
 	case wire.Forbidden:
 		r.Error = fmt.Sprintf("%q may read only the prefixes %q", l.identity.Name, l.identity.Readable())
 		if len(l.identity.Readable()) == 0 {

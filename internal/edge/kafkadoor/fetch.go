@@ -253,6 +253,9 @@ func (f *fetch) pull(p *part) {
 			f.doubt(p, beyondLog)
 		case a.Result == wire.OK:
 			s.place, p.done = a.Place(), (p.atEnd || s.asking) && f.wait(p) == 0
+		case a.Result == wire.Damaged && p.records == 0 && !f.mayDropRecordsAtErrors():
+			p.done, p.out.ErrorCode = true, kafka.LossNotice // each time that it asks, so it skips nothing
+			f.shorten()
 		case a.Foreign && p.records == 0:
 			s.fallBack(&a.Delivery)
 			p.from = s.place

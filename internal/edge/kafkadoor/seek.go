@@ -49,6 +49,8 @@ func (c *conn) search(ctx context.Context, p partition, from wire.Place, within 
 		case m.Result == wire.RetryLater && pause(ctx, retryPause):
 		case m.Foreign && s.place.After <= s.origin && max(m.Floor, 1) < s.place.After:
 			s.fallBack(&m)
+		case m.Result == wire.Damaged && within.Since == 0 && until == 0: // the fetch from there gives its client the error
+			return finding{place: s.place, floor: m.Floor}, true
 		case m.Result != wire.OK:
 			return f, false
 		case m.Count > 0 && r.Commit <= s.origin:

@@ -2,6 +2,7 @@ package consumer
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"corvale.example/harrowgate/internal/proto/cursor"
@@ -44,8 +45,35 @@ func lostError(position wire.Commit, shared wire.Place, sure bool) error {
 	return &resumeError{error: &HistoryError{Position: uint64(position), Shared: uint64(shared.After), unsure: !sure}, place: shared}
 }
 
-// addCursor completes a group's error, if it is a resumeError, from the place that the owner has reached.
+// A damageError is an ErrDamaged that says how to give the damaged records up. Only its text has that cursor, since no program should skip by itself.
+type damageError struct {
+	error
+	place  wire.Place
+	cursor string
+}
+
+func (e *damageError) Unwrap() error { return e.error }
+
+func (e *damageError) Error() string {
+	if e.cursor == "" {
+		return e.error.Error()
+	}
+	return fmt.Sprintf("%v; to go on WITHOUT those records, read after the cursor %s", e.error, e.cursor)
+}
+
+func damagedError(reason []byte, at wire.Place) error {
+	err := fmt.Errorf("%w: %q", ErrDamaged, reason)
+	if past, known := cursor.PastDamage(reason, at); known {
+		return &damageError{error: err, place: past}
+	}
+	return err
+}
+
+// addCursor completes a group's error, if it is a resumeError or a damageError, from the place that the owner has reached.
 func addCursor(err error, reached cursor.Cursor, group int) {
+	if e, ok := errors.AsType[*damageError](err); ok {
+		e.cursor = reached.With(group, e.place).String()
+	}
 	switch e, ok := errors.AsType[*resumeError](err); {
 	case !ok:
 	case e.cluster != nil:

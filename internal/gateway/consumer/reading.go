@@ -179,7 +179,7 @@ func (l *track) delivered(frame wire.Frame) error {
 	case m.Result == wire.Truncated:
 		l.truncated(fmt.Errorf("%w: the position is %d, and retention has passed %d", missed(m.Sure), l.at.After, m.Floor))
 	case m.Result == wire.Damaged:
-		l.stopReading(fmt.Errorf("%w: %q", ErrDamaged, m.Data))
+		l.stopReading(damagedError(m.Data, l.at.Place))
 	case m.Result == wire.Invalid && l.config.Replica != 0:
 		l.stopReading(fmt.Errorf("the cluster has no replica %d", l.config.Replica-1))
 	case m.Result != wire.OK:

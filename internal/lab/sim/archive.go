@@ -42,7 +42,12 @@ type copier struct {
 	pulsed wire.Commit
 	needs  archived.Needs
 	next   vsr.Op // the first entry of the open volume
+	// A real process waits for its offers to be logged, for up to offerWait. Otherwise they could fill a tiny pipeline, and no write would get in.
+	offers  int
+	offered time.Duration
 }
+
+const offerWait = 2 * time.Second
 
 // addArchive comes before a group starts.
 func (w *World) addArchive() {
@@ -55,7 +60,6 @@ func (w *World) addArchive() {
 		w: w, store: newObjectStore(w), wanted: true, bytes: pick[int64](r, 1000, 3000, 6000), cache: pick(r, 64<<10, 1<<20), catalog: catalog.Catalog{NextChain: 1},
 		shape: volume.Shape{Block: pick(r, 1, 400, 2000), Leaf: pick(r, 1, 30, 1000), Object: pick(r, 100, 4000), Fanout: pick(r, 2, 4, 256)},
 	}
-	w.cluster.archive.cache += w.plan.VSR.PipelineEntries << 11 // see coldlog.CacheBytes
 }
 
 // work starts the operator and the backup process.
@@ -138,7 +142,7 @@ func (a *archive) round() {
 		a.catalog.Groups = append(a.catalog.Groups, catalog.Group{})
 	}
 	for _, c := range a.copiers {
-		if w.now >= a.stopped && a.pulse(c) {
+		if w.now >= a.stopped && (c.offers == 0 || w.now > c.offered+offerWait) && a.pulse(c) {
 			a.copy(c)
 		}
 	}
@@ -195,12 +199,14 @@ func (a *archive) copy(c *copier) {
 func (a *archive) upload(c *copier, first, last vsr.Op, partial bool) vsr.Op {
 	w := a.w
 	var entries []vsr.Entry
-	size := int64(0)
-	for op := first; op <= last && size < a.bytes; op++ {
+	// A real volume is a sixteenth of the budget. A long list of tiny ones would fill the disk with checkpoints.
+	size, bytes := int64(0), max(a.bytes, int64(len(c.w.oracle.reference.Archiving().All()))*c.w.plan.DiskBudget/512)
+	bytes = min(bytes, max(a.bytes, min(c.w.plan.DiskBudget/16, 12<<10)))
+	for op := first; op <= last && size < bytes; op++ {
 		entries = append(entries, c.w.oracle.log[op-1].entry)
 		size += int64(c.w.oracle.log[op-1].entry.Size())
 	}
-	if size < a.bytes && !partial {
+	if size < bytes && !partial {
 		return 0
 	}
 	var decoder volume.Decoder = broker.NewBareDecoder()
@@ -214,8 +220,12 @@ func (a *archive) upload(c *copier, first, last vsr.Op, partial bool) vsr.Op {
 		return 0
 	}
 	offer := broker.AppendOffer(nil, c.needs.Since, c.w.index, label.Append(nil))
-	if w.healed || w.chance(0.9) {
-		c.w.command(offer)
+	if m := c.w.primary(); m != nil && (w.healed || w.chance(0.9)) {
+		if w.now > c.offered+offerWait {
+			c.offers = 0
+		}
+		c.offers, c.offered = c.offers+1, w.now
+		m.run(func() { m.node.Commit(offer, 1, func(wire.Commit, error) { c.offers = max(0, c.offers-1) }) })
 	}
 	if !w.healed && w.chance(0.2) { // as from a process that was paused
 		w.self.after(2*w.while(), func() { c.w.command(offer) })

@@ -94,7 +94,10 @@ func TestAnArchiveThatHangsHoldsUpOnlyTheReadersOfItsRecords(t *testing.T) {
 	for _, least := range []time.Duration{0, time.Hour} {
 		withArchive(t, least, func(w *World, a *archive) {
 			w.stored("b/1")
+			had := w.stored("a/1")
 			w.fillArchive(archiveBudget)
+			w.stored("a/1")
+			w.stored(topics[0])
 			w.runFor(time.Minute) // so that the caches are empty
 			m, local := w.machines[(w.primary().index+1)%len(w.machines)], w.oracle.reference.LocalFloor()+1
 			a.store.hungUntil = w.now + 10*time.Second
@@ -106,6 +109,7 @@ func TestAnArchiveThatHangsHoldsUpOnlyTheReadersOfItsRecords(t *testing.T) {
 			for what, request := range map[string]wire.Fetch{
 				"a reader of the disks":   {After: local},
 				"an idle listener":        {Prefix: []byte("idle/"), After: w.oracle.records[0].commit},
+				"one with a new command":  {Prefix: []byte("a/1"), After: had.commit},
 				"a reader of recent time": {Since: w.wall().Add(-time.Second).UnixNano()},
 				"a quiet prefix's lately": {Since: w.wall().Add(-time.Second).UnixNano(), Prefix: []byte("b/")},
 			} {

@@ -140,3 +140,47 @@ func TestASizeLimitSparesAGatewaysRecordInAnArchiveThatHangs(t *testing.T) {
 		w.consumers[0].proc.resume()
 	})
 }
+
+// All that the limit would take is in the archive, so giving the record up would free no disk.
+func TestASizeLimitSparesAnArchivedRecordWhileTheStoreIsDownAndTheDisksAreFull(t *testing.T) {
+	t.Parallel()
+	p := calmPlan()
+	p.Strays, p.Consumers, p.DiskBudget, p.SegmentSize, p.Limits.KeepBytes, p.Archived = 1, 1, archiveBudget, 1024, archiveBudget/4, true
+	script(t, p, func(w *World, _ []*machine) {
+		a := w.cluster.archive
+		a.bytes = archiveBudget / 16
+		a.work()
+		w.commit(broker.AppendFollow(nil, math.MaxUint64, broker.RegisterMark{}, []broker.Follower{{Name: "away", Issued: 1, Prefixes: []string{"b/1"}}}))
+		w.consumers[0].proc.paused = true
+		w.fillArchive(archiveBudget)
+		w.plan.Pieced = 0
+		command := w.stored("b/1")
+		w.fillArchive(4 * archiveBudget)
+		a.store.downUntil = w.now + time.Hour
+		w.await(5*time.Minute, func() string {
+			if w.primary().node.Status().Refusing {
+				return ""
+			} else if d := w.devices[0]; d.core.Pending() == 0 {
+				d.write(topics[0])
+			}
+			return "the disks have room"
+		})
+		w.commit(broker.AppendConfigure(nil, broker.Limits{MaxBytes: 2 * archiveBudget}, broker.FieldMaxBytes))
+		refusing := 0
+		for range 250 {
+			if w.runFor(100 * ms); w.primary().node.Status().Refusing {
+				refusing++
+			} else {
+				w.devices[0].write(topics[0])
+			}
+		}
+		w.expect(refusing > 200 && w.oracle.reference.Floor() < command.commit, "the gateway's record stays, though writes wait")
+		a.store.downUntil = 0
+		w.until("the gateway's record is kept", func() bool {
+			parcels := w.oracle.reference.Keeping().Parcels
+			return w.oracle.reference.Floor() > command.commit && len(parcels) > 0 && parcels[0].First == command.commit
+		})
+		w.commit(broker.AppendConfigure(nil, broker.Limits{}, broker.FieldMaxBytes))
+		w.consumers[0].proc.resume()
+	})
+}

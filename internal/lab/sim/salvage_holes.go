@@ -48,6 +48,18 @@ func (s *successor) checkConsumersTold(wr *write, serve func(*logread.Query)) {
 	}
 }
 
+// hasRead applies the rule of learnPositions to the successor's. Its salvage runs a pass of the sweep, which may retire an MQTT position before the parent's does.
+func (s *successor) hasRead(wr *write) (read bool) {
+	for _, c := range s.state.Consumers()() {
+		if c.Name != valvePosition && countsFor(&c, wr) {
+			if read = c.Position >= wr.commit; !read {
+				return false
+			}
+		}
+	}
+	return read && !awaits(s.w.oracle.awaitedPrefix(), wr)
+}
+
 // checkLosses requires that a successor has each record through a commit number, or else refuses a reader
 // from just before it. One that it lacks must have been read, or be among those that the salvage named.
 func (s *successor) checkLosses(log logread.Log, through wire.Commit, lost []salvage.Loss) {
@@ -84,7 +96,7 @@ func (s *successor) checkLosses(log logread.Log, through wire.Commit, lost []sal
 		case found, w.oracle.inheritedForOthers(wr):
 		case q.Answer.Result != wire.Truncated:
 			w.failf("O12: the successor of a damaged disk lacks record %d, and answers %v to a reader from before it", wr.commit, q.Answer.Result)
-		case !named && !wr.read:
+		case !named && !wr.read && !s.hasRead(wr):
 			w.failf("O10: the successor of a damaged disk lacks the unread record %d, and its salvage named only %+v", wr.commit, lost)
 		case named:
 			s.checkConsumersTold(wr, serve)

@@ -67,6 +67,7 @@ type Configure struct {
 	// Archive is a store's URL, or empty for none. A store needs the operator's word that it outlives a site, which the audit trail then has.
 	Archive            *string `json:"archive,omitempty"`
 	StoreSurvivesASite bool    `json:"store_survives_a_site,omitempty"`
+	ArchiveOrigin      string  `json:"archive_origin,omitempty"` // that of the backup in the store
 }
 
 // A Revocation refuses a name's certificates that were issued before a time.

@@ -166,6 +166,8 @@ type Needs struct {
 	Proved Claims `json:"proved,omitempty"`
 	// Since is where the group logged that its archive is this store. It is 0 if the group takes no more volumes from it.
 	Since wire.Commit `json:"since,omitempty"`
+	// Origin is that of the only backup from which it takes them. Another may appear at the same URL, as beneath a mount point.
+	Origin string `json:"origin,omitempty"`
 	// Gap is set if the group waits for entries that it has not been offered.
 	Gap *Gap `json:"gap,omitempty"`
 }

@@ -21,14 +21,19 @@ const (
 	kindRelist                               // | archived.Relisting |
 )
 
-// archiveKey is that of the fact whose value is the archive's URL, or empty.
-var archiveKey = directory.Limit.Key("archive")
+// The keys of the facts whose values are the archive's URL, or empty, and the catalog.Catalog.Origin of the backup that the operator found there.
+var archiveKey, archiveOriginKey = directory.Limit.Key("archive"), directory.Limit.Key("archive-origin")
 
 var errNotYet = errors.New("the local floor cannot rise so far yet")
 
 // ArchiveChange returns the change to the directory that sets the archive's URL. With none, no further volume is added.
 func ArchiveChange(url string) directory.Change {
 	return directory.Change{Verb: directory.Set, Key: archiveKey, Value: url}
+}
+
+// ArchiveOriginChange goes with an ArchiveChange.
+func ArchiveOriginChange(origin string) directory.Change {
+	return directory.Change{Verb: directory.Set, Key: archiveOriginKey, Value: origin}
 }
 
 // Archive returns the fact whose value is the archive's URL, if there is one.
@@ -52,8 +57,9 @@ func AppendRelist(dst []byte, r *archived.Relisting) []byte {
 // Archiving is the state of a group's archive. Any goroutine may read it.
 type Archiving struct {
 	archived.List
-	Store string      // its URL; empty if no more is to be archived
-	Since wire.Commit // where this group logged that
+	Store  string      // its URL; empty if no more is to be archived
+	Since  wire.Commit // where this group logged that
+	Origin string      // of the backup that belongs at that URL
 	// No number through Spent will be read again. A volume that ends by Ripe may be proved.
 	Spent, Ripe wire.Commit
 }
@@ -70,7 +76,7 @@ func (a *Archiving) Next() *archived.Volume {
 func (b *Broker) Archiving() Archiving {
 	a := Archiving{List: b.archive, Spent: b.beyondSkip(b.Floor())}
 	if fact := b.Shared().Archive(); fact.Value != "" && b.entry.Format.Has(rule.Archive) {
-		a.Store, a.Since = fact.Value, fact.Commit
+		a.Store, a.Since, a.Origin = fact.Value, fact.Commit, b.Shared().Directory.Get(archiveOriginKey).Value
 	}
 	if a.Store != "" && !b.lineups.Branched() { // the next lineup may yet have to copy the log
 		a.Ripe = b.topicLog.Listed()

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// CacheBytes is the usual size of a Cache. It must hold all the log between an entry and its verdicts.
+	// CacheBytes is the usual size of a Cache.
 	CacheBytes = 256 << 20
 	// MaxRequests are under way at once, for at most a quarter of the cache. Reading ahead may use half of that.
 	MaxRequests = 64
@@ -25,8 +25,6 @@ const (
 	maxQueued = 8192
 	// A request is for up to a rangeShare of the cache.
 	rangeShare = 128
-	// In a cache that is full, what no read has needed yet may take an unneededShare, and pages a pagesShare.
-	unneededShare, pagesShare = 3, 3
 	// A failure is remembered for failureLife, so that its reads learn of it, and do not repeat the request at once.
 	failureLife = 2 * time.Second
 	// recheckEvery is how often a damaged part is read again, to see whether it has been put back.
@@ -74,6 +72,7 @@ type slot struct {
 	err     error
 	lru     *lru
 	place   *list.Element // there, if it has content
+	used    uint64        // as in Cache.uses
 	failed  time.Duration
 	waits   []*Wait
 }
@@ -85,6 +84,8 @@ type lru struct {
 }
 
 func (l *lru) add(s *slot) { s.place, l.bytes = l.PushBack(s), l.bytes+s.content.Size }
+
+func (l *lru) oldestUse() uint64 { return l.Front().Value.(*slot).used }
 
 func (l *lru) remove(s *slot) {
 	l.Remove(s.place)
@@ -117,14 +118,16 @@ type Cache struct {
 
 	mu    sync.Mutex // guards what follows, and the slots' contents and errors
 	slots map[key]*slot
-	// Each has a share of a full cache. So neither reading ahead nor a flood of entries can push out what a read has needed so far.
+	// Each has a third of a full cache, and more while the others have no use for theirs. So neither reading ahead nor a flood of entries can push out what a read has needed so far.
 	ahead, pages, entries lru
+	uses                  uint64 // so far
 
 	queue           []job
 	requests, bytes int // under way
 	failures        []*slot
 	asked           time.Duration
 	stripes         stripes
+	searches        searches
 	stats           Stats
 	damaged         job // the part of Stats.Damage
 	rechecked       time.Duration
@@ -157,9 +160,15 @@ func (c *Cache) get(w *want, needed bool) (*volume.Content, error) {
 	case s == nil || s.content == nil && s.err == nil:
 		return nil, ErrPending
 	case s.content != nil:
-		s.lru.MoveToBack(s.place)
+		c.touch(s)
 	}
 	return s.content, s.err
+}
+
+func (c *Cache) touch(s *slot) {
+	c.uses++
+	s.used = c.uses
+	s.lru.MoveToBack(s.place)
 }
 
 // promote notes that a read needs a slot.
@@ -171,6 +180,7 @@ func (c *Cache) promote(s *slot, kind volume.Kind) {
 	if s.place != nil && s.lru != to {
 		s.lru.remove(s)
 		to.add(s)
+		s.used = c.uses
 	}
 	s.lru = to
 }
@@ -281,6 +291,7 @@ func (c *Cache) land(j job, contents []*volume.Content, errs []error) {
 			continue
 		}
 		s.lru.add(s)
+		c.touch(s)
 	}
 	c.shrink(c.size)
 	c.mu.Unlock()
@@ -327,11 +338,11 @@ func (c *Cache) recheck(list archived.List) {
 // shrink drops contents until they take at most so many bytes. The caller holds c.mu.
 func (c *Cache) shrink(bytes int) {
 	for c.ahead.bytes+c.pages.bytes+c.entries.bytes > bytes {
-		from := &c.entries
-		if c.ahead.bytes > bytes/unneededShare {
-			from = &c.ahead
-		} else if c.pages.bytes > bytes/pagesShare {
-			from = &c.pages
+		var from *lru // of those that have more than their share, the one that has gone unused for longest
+		for _, l := range [...]*lru{&c.ahead, &c.pages, &c.entries} {
+			if l.bytes > bytes/3 && (from == nil || l.oldestUse() < from.oldestUse()) {
+				from = l
+			}
 		}
 		s := from.Front().Value.(*slot)
 		from.remove(s)

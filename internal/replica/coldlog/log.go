@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"corvale.example/harrowgate/internal/archive/volume"
+	"corvale.example/harrowgate/internal/proto/cursor"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/archived"
 	"corvale.example/harrowgate/internal/replica/logread"
@@ -27,6 +28,7 @@ type Log struct {
 	awaited         int  // so many of the planned parts would fill the answer, so they are waited for if there is room to fetch them
 	planning        bool // what is lacking is planned, and not needed
 	failure         error
+	lost            wire.Commit // the last number that needs what has failed
 	located         wire.Commit // the last number that the pass looked for in the archive, or 0
 	found           finding
 }
@@ -48,8 +50,17 @@ func NewLog(c *Cache, list archived.List, decoder logread.Decoder, disk logread.
 // Lacks reports whether the pass needed a part that has yet to be fetched.
 func (l *Log) Lacks() bool { return len(l.needed) > 0 }
 
-// Failure returns why a part that the pass needed could not be fetched, or nil.
-func (l *Log) Failure() error { return l.failure }
+// Failure returns why a part that the pass needed could not be fetched, or nil. unpacking is the logread.Query's, or 0.
+func (l *Log) Failure(unpacking wire.Commit) error {
+	if l.failure == nil {
+		return nil
+	}
+	past := wire.Place{After: cmp.Or(unpacking, l.lost)} // the records between a parcel's and the parcel itself may be sound
+	if view := l.decoder.View().Views.At(past.After); !view.Earlier {
+		past.View = view.ID
+	}
+	return fmt.Errorf("%s %w", cursor.DamageThrough(past), l.failure)
+}
 
 // A source implements volume.Source.
 type source struct {
@@ -79,9 +90,12 @@ func (l *Log) open(v *archived.Volume) (volume.Reader, error) {
 }
 
 // fail notes why a pass could not read a volume, and returns that.
-func (l *Log) fail(v *archived.Volume, err error) error {
+func (l *Log) fail(v *archived.Volume, err error) error { return l.failThrough(v, v.Commit, err) }
+
+// failThrough is fail for an object that is needed only as far as a commit number.
+func (l *Log) failThrough(v *archived.Volume, through wire.Commit, err error) error {
 	if err != nil && !errors.Is(err, ErrPending) {
-		l.failure = fmt.Errorf("the archive %s has the records from commit %d through %d, and %w", v.Store, v.After+1, v.Commit, err)
+		l.failure, l.lost = fmt.Errorf("in the archive %s, and %w", v.Store, err), through
 	}
 	return err
 }
@@ -143,10 +157,20 @@ func (l *Log) Read(from vsr.Op, maxBytes int) ([]vsr.Entry, error) {
 	if err == nil {
 		return entries[from-rows[0].First:], nil
 	} else if errors.Is(err, ErrPending) {
-		rows, _ = r.Needed(from)
-		r.Prefetch(rows...)
+		r.Prefetch(l.withVerdicts(r, from)...)
+		return nil, err
 	}
-	return nil, l.fail(v, err)
+	last := 0
+	for last+1 < len(rows) && rows[last+1].Name == rows[0].Name {
+		last++
+	}
+	return nil, l.failThrough(v, rows[last].Commit, err)
+}
+
+// withVerdicts returns the block of an op, and those that follow as far as its verdicts, or as far as the cache has room.
+func (l *Log) withVerdicts(r volume.Reader, op vsr.Op) []volume.Row {
+	rows, _ := r.Needed(op, int64(l.cache.size/farShare))
+	return rows
 }
 
 // Find implements logread.Index.

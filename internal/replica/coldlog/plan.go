@@ -95,7 +95,7 @@ func (l *Log) want(after, through wire.Commit, room int) int {
 			}
 			r.Prefetch(rows[:n]...)
 			if n < len(rows) {
-				verdicts, _ := r.Needed(rows[max(n, 1)-1].First)
+				verdicts := l.withVerdicts(r, rows[max(n, 1)-1].First)
 				r.Prefetch(verdicts[:len(verdicts)*min(n, 1)]...)
 				return room
 			}
@@ -127,7 +127,7 @@ func (l *Log) planMatches(prefix []byte, after, through wire.Commit) {
 			}
 		}
 		for ; len(ops) > 0 && left > 0 && room > 0; ops, left = ops[1:], left-1 {
-			if rows, _ := r.Needed(ops[0]); len(rows) > 0 && rows[0].After < through {
+			if rows := l.withVerdicts(r, ops[0]); len(rows) > 0 && rows[0].After < through {
 				r.Prefetch(rows...)
 				for j := range rows {
 					room -= int(rows[j].Bytes) + blockOverhead

@@ -28,8 +28,9 @@ type parked struct {
 
 // An archiveVisit is what one read's part of a pass has lacked.
 type archiveVisit struct {
-	log  *coldlog.Log
-	wide bool
+	log     *coldlog.Log
+	wide    bool
+	failure error
 }
 
 func (s *Scheduler) inArchive(r *read) bool {
@@ -54,7 +55,7 @@ func (s *Scheduler) passArchive() {
 			scan.reader.Use(log, log)
 			scan.bytes = 0
 			scan.serveTogether([]*read{r})
-			visits, bytes = append(visits, archiveVisit{log, log.Plan(&r.Query, s.stripes())}), bytes+scan.bytes+len(r.Frame)
+			visits, bytes = append(visits, archiveVisit{log, log.Plan(&r.Query, s.stripes()), log.Failure(r.Unpacking)}), bytes+scan.bytes+len(r.Frame)
 		}
 		scan.reader.Use(scan, s.index)
 	}, func() {
@@ -78,7 +79,7 @@ func (s *Scheduler) visited(r *read, v archiveVisit) {
 	})
 	stuck := a.Result == wire.RetryLater || a.Result == wire.OK && a.Through == r.After && !a.Full
 	waits := v.log.Lacks() && (stuck || v.wide && a.Result == wire.OK && !a.Full) && s.host.Now() < r.began+storePatience
-	switch failure := v.log.Failure(); {
+	switch failure := v.failure; {
 	case r.link.Send == nil:
 	case waits && p.wait == nil: // it has come meanwhile
 		s.advanceRead(r)

@@ -19,9 +19,10 @@ import (
 type Ledger interface {
 	// Account judges a read of a view of the log.
 	Account(read *wire.Fetch, v *View) Account
-	// Extent says where a prefix's records through View.Local lie: those that have been released
-	// through one commit number, and the others from a second through a third.
-	Extent(prefix []byte) (released, oldest, newest wire.Commit)
+	// Last returns a commit number above which a prefix has no record through View.Local, whether released or not.
+	Last(prefix []byte) wire.Commit
+	// Quiet returns one through which it has none after another, as far as View.Local.
+	Quiet(prefix []byte, after wire.Commit) wire.Commit
 	// Released returns the commit number through which a topic's records are released.
 	Released(topic []byte) wire.Commit
 	// Topics lists those of a prefix that may have kept records, or returns nil
@@ -150,6 +151,7 @@ func (r *Reader) takeKept(q *Query, budget *int) error {
 		}
 		records, err := r.unpack(p)
 		if err != nil {
+			q.Unpacking = p.Last
 			return err
 		}
 		for j := range records {

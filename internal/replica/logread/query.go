@@ -27,6 +27,8 @@ type Query struct {
 	// Frame is the Delivery frame, and Answer what it says. Serve reuses Frame's memory.
 	Frame  []byte
 	Answer wire.Delivery
+	// Unpacking is the last record of the parcel that could not be read, if that ended the pass.
+	Unpacking wire.Commit
 
 	end          wire.Commit // the last commit number to look at
 	limit, room  int         // on len(Frame)
@@ -51,7 +53,7 @@ type Query struct {
 func (q *Query) begin(v *View) {
 	q.Frame = slices.Grow(q.Frame[:0], wire.DeliveryHeadSize)[:wire.DeliveryHeadSize]
 	q.Answer = wire.Delivery{ID: q.ID, Result: wire.OK, Through: max(q.After, v.Floor), Floor: max(v.Floor, v.Gone), Head: v.Commit}
-	q.end, q.done = min(cmp.Or(q.Until, v.Commit), v.Commit), false
+	q.end, q.done, q.Unpacking = min(cmp.Or(q.Until, v.Commit), v.Commit), false, 0
 	q.limit = int(min(cmp.Or(q.MaxBytes, DefaultBytes), maxBytes))
 	q.room = int(min(cmp.Or(q.Room, wire.MaxFrame), wire.MaxFrame)) - wire.DeliveryTailSize
 	q.views, q.sift, q.sifted, q.discards, q.discarded = v.Views, 0, false, v.Discards, 0

@@ -154,9 +154,22 @@ func (w *viewport) verdicts(op vsr.Op) ([]byte, error) {
 				return verdicts, nil
 			}
 		}
+		archive, archived := w.log.(Archive)
+		if archived {
+			if searched := archive.Searched(op); searched > w.decoded {
+				first, err := w.searchOn(archive, op, searched, applied)
+				if err != nil {
+					return nil, err
+				}
+				return first.of(op)
+			}
+		}
 		before := w.cost
 		for ; len(w.carried) == 0 && w.decoded < applied; w.forget(op) {
 			if _, err := w.entry(w.decoded+1, applied); err != nil {
+				if archived {
+					archive.NoteSearched(op, w.decoded, w.cost-before)
+				}
 				return nil, err
 			}
 		}
@@ -164,11 +177,18 @@ func (w *viewport) verdicts(op vsr.Op) ([]byte, error) {
 			w.noteBeyond(min(4*distance, maxBeyond), applied)
 		}
 	}
-	// Only the first word on an entry counts: the state machine does not check repeats.
-	if len(w.carried) == 0 || w.carried[0].op != op {
+	if len(w.carried) == 0 {
+		return carried{}.of(op)
+	}
+	return w.carried[0].of(op)
+}
+
+// of takes the first verdicts for an op or a later one. Only the first word on an entry counts: the state machine does not check repeats.
+func (c carried) of(op vsr.Op) ([]byte, error) {
+	if c.op != op {
 		return nil, fmt.Errorf("the verdicts of op %d: %w", op, vsr.ErrMissing)
 	}
-	return w.carried[0].verdicts, nil
+	return c.verdicts, nil
 }
 
 // noteBeyond tells the index the verdicts that the viewport has found, and those in about so many

@@ -34,7 +34,7 @@ func (b backend) directoryCommands(change admin.Change) (commands []byte, count 
 			changes = append(changes, broker.MinAgeChange(time.Duration(*least)*time.Millisecond))
 		}
 		if url := change.Configure.Archive; url != nil {
-			changes = append(changes, broker.ArchiveChange(*url))
+			changes = append(changes, broker.ArchiveChange(*url), broker.ArchiveOriginChange(change.Configure.ArchiveOrigin))
 		}
 		return broker.AppendDecide(nil, changes), 1, nil
 	case change.Configure != nil && (change.Configure.MinAgeMS != nil || change.Configure.Archive != nil):

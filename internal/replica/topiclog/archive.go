@@ -59,12 +59,57 @@ func (st *State) ThinMarks() {
 	r.marks = thinned
 }
 
-// Extent implements logread.Ledger.
-func (l *ledger) Extent(prefix []byte) (released, oldest, newest wire.Commit) {
+// Last implements logread.Ledger.
+func (l *ledger) Last(prefix []byte) wire.Commit {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	e := l.prefix(prefix)
-	return e.released, e.oldest, e.newest
+	return max(e.released, e.newest)
+}
+
+// quietNodes bounds the search of Quiet.
+const quietNodes = 64
+
+// Quiet implements logread.Ledger.
+func (l *ledger) Quiet(prefix []byte, after wire.Commit) (through wire.Commit) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if after < l.prefix(prefix).released {
+		return after
+	}
+	var buffer [quietNodes]link
+	open := append(buffer[:0], l.beneath(prefix))
+	through = none
+	for i := 0; i < len(open) && open[i] != 0; i++ {
+		switch n := l.at(open[i]); {
+		case n.newest <= after || n.oldest == none:
+		case n.oldest > after:
+			through = min(through, n.oldest-1)
+		case open[i]&leafLink != 0:
+			through = min(through, l.gaps.around(flat.Ref(open[i]&^leafLink), after).to-1)
+		case len(open)+len(n.children) > quietNodes:
+			return after
+		default:
+			open = append(open, n.children[:]...)
+		}
+	}
+	return through
+}
+
+// archivedGaps returns the commit number through which gaps give way to later ones, if there are too many. It is 0 without an archive.
+func (st *State) archivedGaps() wire.Commit {
+	if st.release.gaps.count+1 < maxRecordGaps || st.release.listing.done == 0 {
+		return 0
+	}
+	return st.host.LocalFloor()
+}
+
+// showGaps gives readers the gaps between records. A gateway that has had its old commands then gets to a new one without the store.
+func (st *State) showGaps() {
+	l, gaps := st.release.ledger, st.release.gaps.clone()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.gaps = gaps
 }
 
 // ListingSection is loaded after ReleaseSection.
@@ -81,5 +126,6 @@ var ListingSection = checkpoint.Section[*State]{
 	},
 	Load: func(st *State, d *flat.Decoder) {
 		st.release.listing = listing{wire.Commit(d.Uint()), wire.Commit(d.Uint())}
+		st.showGaps()
 	},
 }

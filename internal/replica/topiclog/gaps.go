@@ -35,8 +35,8 @@ const (
 
 func (s *recordGaps) long(v recordGap) bool { return v.to-v.from >= 2<<s.shift }
 
-// add records a gap. Those between kept records, which end at or before kept,
-// are the first to go: nobody is searching the log for those records.
+// add records a gap. Those between kept or archived records, which end at or before kept,
+// are the first to go: nobody is searching the disk for those records.
 func (s *recordGaps) add(ref flat.Ref, v recordGap, kept wire.Commit) {
 	if s.byTopic == nil {
 		s.byTopic = map[flat.Ref][]recordGap{}

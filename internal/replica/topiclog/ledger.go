@@ -29,6 +29,7 @@ type ledger struct {
 	cut       wire.Commit // the last record that the age and size limits have released, with all before it
 	forgotten forgottenList
 	positions map[readerKey][]listedPosition
+	gaps      recordGaps // a copy, which only spares requests to an archive: see showGaps
 
 	// From format 5 on: see losses.go.
 	hasMoments            bool

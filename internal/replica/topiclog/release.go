@@ -79,7 +79,9 @@ func (st *State) releaseTopics(n, mostNew int) {
 		s.done, s.visited = s.current, 0
 		r.ledger.passed(r.bound.commit)
 		r.sparing.done = r.cut.commit
-		r.listing.done = r.listing.current
+		if r.listing.done = r.listing.current; r.listing.done > st.Floor() {
+			st.showGaps()
+		}
 		r.gaps.ease(st.entry.Time)
 		st.forgetDiscards()
 		r.kept.through = max(r.kept.through, min(s.done.through, r.bound.commit))

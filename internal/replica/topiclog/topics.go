@@ -262,7 +262,7 @@ func (st *State) Append(ref flat.Ref, at wire.Commit) (offset uint64) {
 	case t.empty():
 		t.first = at
 	case s.long(since):
-		s.add(ref, since, st.release.kept.through)
+		s.add(ref, since, max(st.release.kept.through, st.archivedGaps()))
 	}
 	offset = t.records
 	t.records, t.last, st.entry.LastRecord = offset+1, at, at
