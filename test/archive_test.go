@@ -266,13 +266,13 @@ func TestTheErrorAtLostRecordsGivesACursorPastThemOnSeveralGroups(t *testing.T) 
 			break
 		}
 		_, cursor, told := strings.Cut(err.Error(), "WITHOUT those records, read after the cursor ")
-		if !told || stops == 4 {
+		if !told || stops == archiveMeters { // the object may also have kept records, each stretch of which stops it
 			t.Fatalf("%.300s", err.Error()[max(0, len(err.Error())-300):])
 		}
 		after = " --after " + strings.Fields(cursor)[0]
 	}
 	got := slices.DeleteFunc(slices.Clone(a.readings), func(r string) bool { return !strings.Contains("\n"+printed, "\n"+r+" ") })
-	if expectReadings(t, "the reader that went on", printed, got); stops == 0 || len(a.readings)-len(got) > archiveMeters {
+	if expectReadings(t, "the reader that went on", printed, got); stops == 0 || len(a.readings)-len(got) > archiveMeters { // an object has about 17
 		t.Errorf("after %d stops it has %d readings of %d", stops, len(got), len(a.readings))
 	}
 }

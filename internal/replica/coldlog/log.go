@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"sort"
 
 	"corvale.example/harrowgate/internal/archive/volume"
@@ -55,8 +56,13 @@ func (l *Log) Failure(unpacking wire.Commit) error {
 	if l.failure == nil {
 		return nil
 	}
-	past := wire.Place{After: cmp.Or(unpacking, l.lost)} // the records between a parcel's and the parcel itself may be sound
-	if view := l.decoder.View().Views.At(past.After); !view.Earlier {
+	v, past := l.decoder.View(), wire.Place{After: cmp.Or(unpacking, l.lost)} // the records between a parcel's and the parcel itself may be sound
+	if at := slices.IndexFunc(v.Parcels, func(p logread.Parcel) bool { return p.Last == unpacking }); at >= 0 {
+		for next := at; next < len(v.Parcels) && v.Parcels[at].At <= v.Parcels[next].At && v.Parcels[next].At <= l.lost; next++ {
+			past.After = v.Parcels[next].Last
+		}
+	}
+	if view := v.Views.At(past.After); !view.Earlier {
 		past.View = view.ID
 	}
 	return fmt.Errorf("%s %w", cursor.DamageThrough(past), l.failure)
