@@ -63,5 +63,8 @@ Seventeen bugs were planted, one at a time, in the writer, the reader, the store
 ## The fleet
 
 1,000 copies of `meter` on Mbed TLS went through the 15 faults that `every-fault` deals the cluster, on 250 slots, over links that lose, double and delay datagrams. A quarter had outages, and rivals tried a fifth of the credentials.
-Its actions `clone`, `reset`, `vanish` and `surge` are not played.
-They stored 41,859 records, and the audit found nothing. They were killed 4,495 times at random and 5,888 times in the middle of a write to their state files. Of 4,000 commands they ran 3,996 once, and reported 4 as doubtful. 24 rivals got a session.
+The 1,000 had the scenario's surge. Another 250, with no commands, had its resets and vanishings, and 48 of those were cloned.
+They stored 51,980 records, and the audit found nothing. They were killed 7,687 times at random and 8,338 times in the middle of a write to their state files. Of 4,000 commands they ran 3,983 once, and reported 17 as doubtful. 35 rivals got a session.
+
+The first run with resets had two writes stored twice, each due within 1.3 s after a reset. The test could then give such a write to both the old and the new state, if its kill came late.
+It now divides the input beforehand. A run of 600 meters that were reset about every 6 s then had no double either.

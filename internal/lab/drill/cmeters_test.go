@@ -39,20 +39,15 @@ const (
 	cMeterCommands = 4
 )
 
-// cMetersPlan is every-fault with one group of meters in place of its gateways. They have four times as many credentials as slots.
+// cMetersPlan is every-fault with meters in place of its gateways. They have five times as many credentials as slots.
+// Its outages, reboots and rivals are played by other means, for both groups.
 func cMetersPlan(t *testing.T) *Plan {
 	everyFault, err := NewPlan("every-fault", scenario.Overrides{})
 	if err != nil {
 		t.Fatal(err)
 	}
-	text := fmt.Sprintf(`seed = %d
-duration = %g
-drain = %g
-table_cap = %d
-[[consumer]]
-name = "billing"
-[[group]]
-name = "meters"
+	const group = `[[group]]
+name = %q
 count = %d
 start = [0, 1.5]
 backlog = [0, 5]
@@ -60,9 +55,18 @@ interval = 1
 skew = 10
 topic_choice = "own"
 payload = [[99, 16, 300], [1, 1000, 20000]]
-`, everyFault.Seed, everyFault.Duration, everyFault.Drain, max(1, *cMeterCount/4), *cMeterCount)
+`
+	quarter := max(1, *cMeterCount/4)
+	text := fmt.Sprintf(`seed = %d
+duration = %g
+drain = %g
+table_cap = %d
+[[consumer]]
+name = "billing"
+`, everyFault.Seed, everyFault.Duration, everyFault.Drain, quarter)
+	text += fmt.Sprintf(group, "meters", *cMeterCount) + fmt.Sprintf(group, "troubled", quarter)
 	for i, event := range strings.Split(everyFault.Text(), "[[event]]")[1:] {
-		if everyFault.Events[i].OnCluster() {
+		if e := everyFault.Events[i]; e.OnCluster() || slices.Contains([]scenario.Action{scenario.Reset, scenario.Vanish, scenario.Clone, scenario.Surge}, e.Action) {
 			text += "[[event]]" + event
 		}
 	}
@@ -129,7 +133,7 @@ type cFleet struct {
 	edges, cutOffEdges string // every fourth meter has the second, whose links have outages
 	start              time.Time
 
-	kills, cuts, commands, doubtful, rivals atomic.Int64
+	kills, cuts, commands, doubtful, rivals, abandoned atomic.Int64
 }
 
 // A cMeter is one device, across its boots.
@@ -140,14 +144,24 @@ type cMeter struct {
 	due      []time.Duration // by write
 	outcomes []cmeter.Report
 	heard    []cmeter.Report // each command's first report
+	orders   int             // how many commands it is sent
+	// Each reset or vanishing ends a life, and its state file. The present life's input is the writes from first up to end.
+	deaths     []scenario.Occurrence
+	first, end int
 }
 
-func (f *cFleet) newMeter(t *testing.T, cluster *local.Cluster, i int) *cMeter {
-	d := f.Gateway(0, i)
+func (f *cFleet) newMeter(t *testing.T, cluster *local.Cluster, d *scenario.Device) *cMeter {
 	m := &cMeter{cFleet: f, id: d.ID, name: string(audit.AppendCredential(nil, f.Scenario, d.ID))}
 	m.due = slices.Repeat([]time.Duration{scenario.Seconds(d.Start)}, d.Backlog)
 	for at, n := d.NextTick(); n > 0; at, n = d.NextTick() {
 		m.due = append(m.due, slices.Repeat([]time.Duration{scenario.Seconds(at)}, n)...)
+	}
+	m.deaths = slices.DeleteFunc(slices.Clone(d.Occurrences), func(o scenario.Occurrence) bool { return !o.Action.CutsPower() })
+	if d.ID.Group() == 0 {
+		m.orders = cMeterCommands
+	}
+	if d.ID.Copy() > 0 { // it has its original's credential
+		return m
 	}
 	credential, err := cluster.Authority.Issue(pki.Identity{Name: m.name, Role: pki.RoleGateway, Topics: []string{m.topic()}, Follow: []string{m.prefix()}})
 	if err != nil {
@@ -159,16 +173,40 @@ func (f *cFleet) newMeter(t *testing.T, cluster *local.Cluster, i int) *cMeter {
 	return m
 }
 
-func (m *cMeter) topic() string  { return m.Groups[0].TopicName(m.Topic(m.id, 0)) }
-func (m *cMeter) prefix() string { return fmt.Sprintf("commands/%d/", m.id.Index()) }
+func (m *cMeter) topic() string  { return m.Groups[m.id.Group()].TopicName(m.Topic(m.id, 0)) }
+func (m *cMeter) prefix() string { return fmt.Sprintf("commands/%d-%d/", m.id.Group(), m.id.Index()) }
 func (m *cMeter) file(extension string) string {
-	return filepath.Join(m.dir, fmt.Sprint(m.id.Index(), extension))
+	return filepath.Join(m.dir, fmt.Sprintf("%d-%d%s", m.id.Group(), m.id.Index(), extension))
 }
 
-func (m *cMeter) done() bool { return len(m.outcomes) == len(m.due) && len(m.heard) == cMeterCommands }
+func (m *cMeter) done() bool { return len(m.outcomes) == len(m.due) && len(m.heard) == m.orders }
 
-// run boots the meter again and again, until it has stored its writes and heard its commands.
+// run plays each of the meter's lives. The writes that are unfinished at the end of one are abandoned.
 func (m *cMeter) run(ctx context.Context) error {
+	for _, death := range m.deaths {
+		m.end, _ = slices.BinarySearch(m.due, scenario.Seconds(death.Begin)) // however late the kill comes
+		life, cancel := context.WithDeadline(ctx, m.start.Add(scenario.Seconds(death.Begin)))
+		err := m.live(life)
+		if cancel(); err != nil && (ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded)) {
+			return err
+		}
+		for len(m.outcomes) < m.end {
+			m.outcomes = append(m.outcomes, cmeter.Report{Outcome: string(record.Abandoned)})
+			m.abandoned.Add(1)
+		}
+		m.first = len(m.outcomes)
+		if err := os.RemoveAll(m.stateFile()); err != nil {
+			return err
+		}
+	}
+	m.end = len(m.due)
+	return m.live(ctx)
+}
+
+func (m *cMeter) stateFile() string { return m.file(fmt.Sprintf("-%d.state", m.id.Copy())) }
+
+// live boots the meter again and again, until it has stored its writes and heard its commands.
+func (m *cMeter) live(ctx context.Context) error {
 	for !m.done() {
 		if err := cmp.Or(m.boot(ctx), link.Sleep(ctx, rand.N(500*time.Millisecond))); err != nil {
 			return fmt.Errorf("%s, with %d of %d outcomes and %d commands: %w", m.name, len(m.outcomes), len(m.due), len(m.heard), err)
@@ -188,19 +226,22 @@ func (m *cMeter) boot(ctx context.Context) error {
 	}
 	ctx, powerOff := context.WithTimeout(ctx, time.Duration(rand.ExpFloat64()*float64(cMeterLife)))
 	defer powerOff()
-	cmd := exec.Command(filepath.Join(m.programs, "meter"), "--credential", m.file(".pem"), "--state", m.file(".state"), "--edges", edges,
-		"--resume", "--hex", "--max-line", "20000", "--follow", m.prefix(), "--wake", wake, "--check", "10", m.topic())
+	cmd := exec.Command(filepath.Join(m.programs, "meter"), "--credential", m.file(".pem"), "--state", m.stateFile(), "--edges", edges,
+		"--resume", "--hex", "--max-line", "20000", m.topic())
+	if m.orders > 0 {
+		cmd.Args = append(cmd.Args, "--follow", m.prefix(), "--wake", wake, "--check", "10")
+	}
 	cmd.Env = append(os.Environ(), "LD_PRELOAD="+filepath.Join(m.programs, "power_cut.so"), fmt.Sprint("POWER_CUT_ONE_IN=", cMeterCutOneIn))
 	p, err := cmeter.Start(cmd)
 	if err != nil {
 		return err
 	}
 	context.AfterFunc(ctx, p.Kill)
-	go func() {
-		for n := 0; n < len(m.due) && link.Sleep(ctx, m.due[n]-time.Since(m.start)) == nil; n++ {
+	go func(first, end int) {
+		for n := first; n < end && link.Sleep(ctx, m.due[n]-time.Since(m.start)) == nil; n++ {
 			_, _ = fmt.Fprintf(p.Input, "%x\n", m.Payload(nil, m.id, uint64(n))) // it fails only once the meter is dead
 		}
-	}()
+	}(m.first, m.end)
 	for r := range p.Reports {
 		if err = cmp.Or(err, m.take(r)); err != nil || m.done() {
 			powerOff()
@@ -219,11 +260,11 @@ func (m *cMeter) boot(ctx context.Context) error {
 
 // take checks what the audit cannot: that a meter's reports agree with each other, and with the commands that were sent.
 func (m *cMeter) take(r cmeter.Report) error {
-	outcomes, heard := uint64(len(m.outcomes)), len(m.heard)
+	outcomes, heard := uint64(len(m.outcomes)-m.first), len(m.heard)
 	switch {
 	case r.Outcome != "" && r.Line == outcomes+1:
 		m.outcomes = append(m.outcomes, r)
-	case r.Outcome != "" && r.Line == outcomes && fmt.Sprint(r) == fmt.Sprint(m.outcomes[r.Line-1]):
+	case r.Outcome != "" && r.Line == outcomes && fmt.Sprint(r) == fmt.Sprint(m.outcomes[len(m.outcomes)-1]):
 	case r.Event == "doubtful" && heard > 0 && r.Commit == m.heard[heard-1].Commit:
 	case (r.Event == "command" || r.Event == "doubtful") && r.Payload == fmt.Sprint(heard):
 		m.heard = append(m.heard, r)
@@ -257,6 +298,8 @@ func (m *cMeter) tally(t *testing.T) record.Device {
 	tally := audit.Tally{Device: record.Device{ID: m.id}}
 	for n, r := range m.outcomes {
 		switch {
+		case r.Outcome == string(record.Abandoned):
+			tally.Ended(uint64(n), record.Abandoned)
 		case r.Outcome != "stored":
 			t.Errorf("write %d of %s is %s", n, m.name, r.Outcome)
 			tally.Ended(uint64(n), record.Unknown)
@@ -287,7 +330,7 @@ func (f *cFleet) command(ctx context.Context, cluster *local.Cluster, meters []*
 	var sending errgroup.Group
 	for _, m := range meters {
 		sending.Go(func() error {
-			for n := range cMeterCommands {
+			for n := range m.orders {
 				if err := link.Sleep(ctx, rand.N(scenario.Seconds(f.Duration)/cMeterCommands)); err != nil {
 					return err
 				}
@@ -313,8 +356,8 @@ func TestCMetersThatLosePowerPassTheAuditThroughEveryFault(t *testing.T) {
 	_, f.edges = troubledRelays(t, cluster)
 	cutOff, f.cutOffEdges = troubledRelays(t, cluster)
 	var meters []*cMeter
-	for i := range *cMeterCount {
-		meters = append(meters, f.newMeter(t, cluster, i))
+	for d := range f.Devices(0, 1) {
+		meters = append(meters, f.newMeter(t, cluster, d))
 	}
 	watching, err := newObservers(t.Context(), f.Plan, cluster.Config, AllGroups)
 	if err != nil {
@@ -342,7 +385,7 @@ func TestCMetersThatLosePowerPassTheAuditThroughEveryFault(t *testing.T) {
 	}
 
 	shard := f.record(cluster.Config, f.start)
-	shard.Shard = &record.Shard{Of: 1, Groups: make([]record.Group, 1)}
+	shard.Shard = &record.Shard{Of: 1, Groups: make([]record.Group, len(f.Groups))}
 	for _, m := range meters {
 		shard.Shard.Devices = append(shard.Shard.Devices, m.tally(t))
 	}
@@ -358,6 +401,6 @@ func TestCMetersThatLosePowerPassTheAuditThroughEveryFault(t *testing.T) {
 	if f.kills.Load() == 0 || f.cuts.Load() == 0 {
 		t.Error("no meter was killed, or none while it was saving")
 	}
-	t.Logf("%d meters on %s stored %d records through %d faults of the cluster, in %.0f s. They were killed %d times at random and %d times while saving. They ran %d commands, and reported %d more as doubtful. %d rivals registered with their credentials.",
-		len(meters), library, observed.Observer.Groups[0].Count, len(gang.saboteurs[0].faults), shard.Ended.Seconds(), f.kills.Load(), f.cuts.Load(), f.commands.Load(), f.doubtful.Load(), f.rivals.Load())
+	t.Logf("%d meters on %s stored %d records through %d faults of the cluster, in %.0f s. They were killed %d times at random and %d times while saving. They ran %d commands, and reported %d more as doubtful. %d rivals registered with their credentials. Resets and vanishings abandoned %d writes.",
+		len(meters), library, observed.Observer.Groups[0].Count, len(gang.saboteurs[0].faults), shard.Ended.Seconds(), f.kills.Load(), f.cuts.Load(), f.commands.Load(), f.doubtful.Load(), f.rivals.Load(), f.abandoned.Load())
 }
