@@ -19,6 +19,8 @@ const (
 	gatewayBytes, consumerBytes = 8 << 10, 256 << 10
 	// Each answer waits for a commit, so a consumer that took the last one within quickAnswer gets up to backlogBytes.
 	backlogBytes, quickAnswer = 1 << 20, 50 * time.Millisecond
+	// While its answers are large, its position moves once in backlogClaims. Each move costs two commits, and the next answer would wait for those.
+	backlogClaims = 20 * time.Millisecond
 	// fetchWait is how long a read waits at the edge for a record.
 	fetchWait = 20 * time.Minute
 	// cutOffGap is more than lies between two answers of an edge that stays cut off.
@@ -51,6 +53,7 @@ type subscription struct {
 	unlisted  bool // the session does not have the subscription yet, so its own position must wait
 	// The positions may go as far as settled, and to claimed once its ticket has passed.
 	settled, claimed wire.Commit
+	claimedAt        time.Duration
 	claimTicket      ticket
 
 	started   bool // at and made are known

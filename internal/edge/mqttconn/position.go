@@ -140,14 +140,20 @@ func (sub *subscriber) storingPositions() bool {
 	return slices.ContainsFunc(sub.list, sub.positionLags)
 }
 
+// awaitsAdvance reports whether anything waits for the subscription's positions to move. A gateway's advance acknowledges a command,
+// and the end of a connection or a subscription waits for its last. So do the ids of QoS 2, and a share's next member.
+func (sub *subscriber) awaitsAdvance(s *subscription) bool {
+	return sub.config.Gateway || sub.conn.ending || s.ended || !s.isDealt() || len(sub.outgoing) > 0
+}
+
 // keepPositions opens the positions, or raises them over what the client acknowledged while it had the session.
 func (sub *subscriber) keepPositions(s *subscription) {
 	for len(s.positions) > 0 && s.started && sub.checks.checked(s.claimTicket) {
 		s.settled = max(s.settled, s.claimed)
-		if s.delivered() <= s.settled {
+		if s.delivered() <= s.settled || s.behind && !s.isShare() && !sub.awaitsAdvance(s) && !sub.wakeAt(s.claimedAt+backlogClaims) {
 			break
 		}
-		s.claimed, s.claimTicket = s.delivered(), sub.checks.askCheck()
+		s.claimed, s.claimedAt, s.claimTicket = s.delivered(), sub.now, sub.checks.askCheck()
 	}
 	for i := range s.positions {
 		p := &s.positions[i]
@@ -161,8 +167,7 @@ func (sub *subscriber) keepPositions(s *subscription) {
 		if m.Unsubscribed = s.settled >= s.delivered() && sub.owesFarewell(s, p); m.Unsubscribed {
 			m.Commit = max(m.Commit, p.commit)
 		}
-		// A gateway's advance acknowledges a command, and the end of a connection or a subscription waits for its last. So do the ids of QoS 2, and a share's next member.
-		m.Optional = p.opened && !sub.config.Gateway && !sub.conn.ending && !s.ended && s.isDealt() && len(sub.outgoing) == 0
+		m.Optional = p.opened && !sub.awaitsAdvance(s)
 		wanted := p.opened && (s.settled > p.commit || m.Unsubscribed) || !p.opened && sub.mayOpen(s, i)
 		if sub.mayAsk(&p.request, wanted, sub.elsewhere(s)) {
 			m.ID, m.Name, m.Prefix, m.Filter = sub.send(&p.request), []byte(p.name), s.prefix, s.narrowing()

@@ -1,8 +1,12 @@
 package mqttconn
 
 import (
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
+	"corvale.example/harrowgate/internal/lab/mqttclient"
 	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -54,4 +58,30 @@ func TestAConnectionThatWasCutOffDoesNotDeleteAPositionThatWasMadeAnew(t *testin
 			}
 		}
 	}
+}
+
+func TestAConsumerThatIsBehindMovesItsPositionSeldomButNeverLate(t *testing.T) {
+	r := newRig(t, mqtt.V5)
+	r.now, r.config.Gateway = time.Second, false
+	r.send(r.Connect("c", true, 0))
+	r.grant(wire.MQTTSession{Present: true, Subscriptions: []wire.MQTTSubscription{{Filter: "own/#", Options: 1}}})
+	r.positioned(wire.PositionOpen, 10)
+	r.got = nil
+	r.deliver(wire.Delivery{Result: wire.OK}, slices.Repeat([]string{"own/" + strings.Repeat("t", 200)}, 1000)...)
+	acknowledge := func(i int) { r.send(r.Ack(nil, mqtt.PubAck, r.got[i].ID)) }
+
+	acknowledge(0)
+	r.positioned(wire.PositionAdvance, 11)
+	acknowledge(1)
+	acknowledge(2)
+	if due := r.now + backlogClaims; len(r.positions) > 0 || r.last.Wake != due {
+		t.Fatalf("it asks %+v, and wakes at %v in place of %v", r.positions, r.last.Wake, due)
+	}
+	r.now += backlogClaims
+	r.poll()
+	r.positioned(wire.PositionAdvance, 13)
+
+	acknowledge(3)
+	r.send(mqttclient.Goodbye)
+	r.positioned(wire.PositionAdvance, 14)
 }
