@@ -19,13 +19,11 @@ import (
 func BenchmarkKafka(b *testing.B) {
 	const records = 4_000_000
 	c := &cluster{localtest.Start(b, local.Options{Replicas: 3, Edges: 1, FailureTimeout: localtest.Calm, Env: []string{"GOMAXPROCS=4"}}), b}
-	binary, err := buildKafkaClients()
-	c.must(err)
 	c.storeRandom(records, 190)
-	want, table := uint64(0), crc32.MakeTable(crc32.Castagnoli)
+	var want uint64
 	c.scan(client.ConsumerConfig{Prefix: "meters/"}, wire.Commit(c.agree().Commit), func(batch client.Batch) {
 		for _, r := range batch.Records {
-			want += uint64(crc32.Update(crc32.Checksum([]byte(r.Credential+r.Topic), table), table, r.Payload))
+			want += kafkaChecksum(&r)
 		}
 	})
 	if runtime.NumCPU() >= 16 {
@@ -33,23 +31,40 @@ func BenchmarkKafka(b *testing.B) {
 	}
 	runs := 0
 	for _, shape := range []struct{ shares, members int }{{1, 1}, {8, 1}, {8, 8}, {64, 8}} {
-		topic := fmt.Sprint("meters", shape.shares)
-		c.command([]string{"kafka", "add", topic, "--prefix", "meters/", "--shares", fmt.Sprint(shape.shares)})
+		topic := c.addKafkaMeters(shape.shares)
 		b.Run(fmt.Sprintf("shares=%d/members=%d", shape.shares, shape.members), func(b *testing.B) {
 			total, before, readBefore := 0.0, c.Usage(), c.diskReads()
 			for range b.N {
 				runs++
-				name := fmt.Sprint("reader", runs)
-				out, err := exec.CommandContext(c.ctx(), binary, "sum", c.Config.KafkaAddresses()[0], c.readerFile(name), name, topic, fmt.Sprint(shape.members), fmt.Sprint(records)).Output()
-				var seconds float64
-				var sum uint64
-				if _, _ = fmt.Sscan(string(out), &seconds, &sum); sum != want {
-					b.Fatalf("the records' checksums add up to %d, want %d: %v", sum, want, err)
-				}
-				total += seconds
+				total += (&cluster{c.Cluster, b}).sumByKafka(fmt.Sprint("reader", runs), topic, shape.members, records, want)
 			}
 			c.reportReading(b, before, b.N*records, time.Duration(total*float64(time.Second)))
 			b.ReportMetric(float64(c.diskReads()-readBefore)/float64(c.status(c.Replicas[0]).Log.Bytes)/float64(b.N), "logs-read")
 		})
 	}
+}
+
+func (c *cluster) addKafkaMeters(shares int) (topic string) {
+	_, err := buildKafkaClients() // before anything is timed
+	c.must(err)
+	topic = fmt.Sprint("meters", shares)
+	c.command([]string{"kafka", "add", topic, "--prefix", "meters/", "--shares", fmt.Sprint(shares)})
+	return topic
+}
+
+func kafkaChecksum(r *client.Record) uint64 {
+	table := crc32.MakeTable(crc32.Castagnoli)
+	return uint64(crc32.Update(crc32.Checksum([]byte(r.Credential+r.Topic), table), table, r.Payload))
+}
+
+// sumByKafka has a new group read so many records, whose checksums must add up to want. It returns the seconds that the reading took.
+func (c *cluster) sumByKafka(name, topic string, members, records int, want uint64) (seconds float64) {
+	binary, err := buildKafkaClients()
+	c.must(err)
+	out, err := exec.CommandContext(c.ctx(), binary, "sum", c.Config.KafkaAddresses()[0], c.readerFile(name), name, topic, fmt.Sprint(members), fmt.Sprint(records)).Output()
+	var sum uint64
+	if _, _ = fmt.Sscan(string(out), &seconds, &sum); sum != want {
+		c.t.Fatalf("the records' checksums add up to %d, want %d: %v", sum, want, err)
+	}
+	return seconds
 }

@@ -19,6 +19,8 @@ import (
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/local/localtest"
+	"corvale.example/harrowgate/internal/lab/s3test"
+	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -32,33 +34,65 @@ func (c *lineCounter) Write(b []byte) (int, error) {
 	return len(b), nil
 }
 
-// BenchmarkWaysOut times one reader of each kind on a backlog. MQTT's payloads are checked against the Go client's, and the others' are counted.
+// BenchmarkWaysOut times one reader of each kind on a backlog. MQTT's and Kafka's payloads are checked against
+// the Go client's, and the others' are counted. The times of Kafka and the sink include joining a group and starting PostgreSQL.
 func BenchmarkWaysOut(b *testing.B) {
 	for _, size := range []struct{ bytes, records int }{{16, 2_000_000}, {190, 2_000_000}, {20_000, 40_000}} {
-		b.Run(fmt.Sprint(size.bytes, "B"), func(b *testing.B) { timeWaysOut(b, size.records, size.bytes) })
+		b.Run(fmt.Sprint(size.bytes, "B"), func(b *testing.B) {
+			c := startForWaysOut(b, 0)
+			c.storeRandom(size.records, size.bytes)
+			timeWaysOut(b, c, size.records)
+		})
 	}
+	// The archive is larger than the replicas' caches, and each request to its store takes 30 ms more.
+	b.Run("archived", func(b *testing.B) {
+		const records = 3_000_000
+		c, store := startForWaysOut(b, 128*config.MiB), s3test.New(b)
+		c.background("backup", "--follow", "--to", store.URL("ways"))
+		c.eventually("the archive is on", func() error { _, err := c.tryCommand("retention", "--archive", store.URL("ways")); return err })
+		c.storeRandom(records, 190)
+		store.Intercept(func(*http.Request) bool { time.Sleep(30 * time.Millisecond); return false }, nil)
+		timeWaysOut(b, c, records)
+	})
 }
 
-func timeWaysOut(b *testing.B, records, size int) {
-	c := &cluster{localtest.Start(b, local.Options{Replicas: 3, Edges: 1, FailureTimeout: localtest.Calm, Env: []string{"GOMAXPROCS=4"}}), b}
-	c.storeRandom(records, size)
+func startForWaysOut(b *testing.B, budget config.Size) *cluster {
+	return &cluster{localtest.Start(b, local.Options{Replicas: 3, Edges: 1, DiskBudget: budget, FailureTimeout: localtest.Calm, Env: []string{"GOMAXPROCS=4"}}), b}
+}
+
+// fetchedBytes returns how much the replicas have read of their archive.
+func (c *cluster) fetchedBytes() (bytes uint64) {
+	for _, r := range c.Replicas {
+		if archive := c.status(r).Archive; archive != nil {
+			bytes += archive.FetchedBytes
+		}
+	}
+	return bytes
+}
+
+func timeWaysOut(b *testing.B, c *cluster, records int) {
 	end, credential, sessions := wire.Commit(c.agree().Commit), c.issue("reader", pki.RoleConsumer), 0
 	var payloadBytes int
 	var sum uint32
+	var kafkaSum uint64
 	way := func(name string, read func(c *cluster) (count int)) {
 		b.Run(name, func(b *testing.B) {
-			before := c.Usage()
+			before, fetched := c.Usage(), c.fetchedBytes()
 			for b.Loop() {
 				if count := read(&cluster{c.Cluster, b}); count != records {
 					b.Fatalf("it read %d records, want %d", count, records)
 				}
 			}
 			c.reportReading(b, before, b.N*records, b.Elapsed())
+			if fetched = c.fetchedBytes() - fetched; fetched > 0 {
+				b.ReportMetric(float64(fetched)/float64(b.N*records), "fetched-B/record")
+			}
 		})
 	}
 	c.scan(client.ConsumerConfig{Prefix: "meters/"}, end, func(batch client.Batch) {
 		for _, r := range batch.Records {
 			sum, payloadBytes = crc32.Update(sum, crc32.IEEETable, r.Payload), payloadBytes+len(r.Payload)
+			kafkaSum += kafkaChecksum(&r)
 		}
 	})
 	consume := func(c *cluster, flags ...string) (out lineCounter) {
@@ -86,6 +120,20 @@ func timeWaysOut(b *testing.B, records, size int) {
 		_, err = io.Copy(&out, response.Body)
 		c.must(err)
 		return out.lines
+	})
+	for _, shares := range []int{1, 8} {
+		topic := c.addKafkaMeters(shares)
+		way(fmt.Sprint("kafka=", shares), func(c *cluster) int {
+			sessions++
+			c.sumByKafka(fmt.Sprint("reader", sessions), topic, shares, records, kafkaSum)
+			return records
+		})
+	}
+	way("sink", func(c *cluster) int {
+		sessions++
+		o := c.backOffice()
+		o.command(o.sink("--name", fmt.Sprint("reader", sessions)), fmt.Sprintf(": %d\n", records))
+		return records
 	})
 	way("mqtt", func(c *cluster) (count int) {
 		sessions++
