@@ -45,7 +45,7 @@ be stopped at any time: its clients move to another.`,
 		if err := adjust(edge, &options); err != nil {
 			return err
 		}
-		go procs.Follow(cmd.Context(), 1)
+		go procs.Follow(cmd.Context(), procs.Step{Count: 1, Weight: 1, HurriedWeight: 2})
 		return edgeserver.Run(cmd.Context(), edge, options)
 	})
 }

@@ -50,7 +50,17 @@ the others, or with all of them if no majority kept running.`,
 		if err := adjust(replica, &options); err != nil {
 			return err
 		}
-		go procs.Follow(cmd.Context(), fewProcessors)
+		steps := []procs.Step{{Count: 1, Weight: 2, HurriedWeight: 8}, {Count: fewProcessors, Weight: 1, HurriedWeight: 1}}
+		if !procs.Try("one") {
+			steps = steps[1:]
+		}
+		if procs.Try("lead") {
+			steps[0].HurriedWeight = 2
+		}
+		if procs.Try("high") {
+			steps[0].Weight = 1
+		}
+		go procs.Follow(cmd.Context(), steps...)
 		err = replicaserver.Run(cmd.Context(), replica, options)
 		if errors.Is(err, syscall.EIO) {
 			return fmt.Errorf("%w. If this goes on and the file is not in data/, treat the machine as gone. "+

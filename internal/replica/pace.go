@@ -61,3 +61,5 @@ func (n *Node) TickPeriod() time.Duration {
 	}
 	return 2 * TickInterval
 }
+
+func (n *Node) Leads() bool { return n.term != nil }

@@ -97,9 +97,21 @@ func (a *Alarm) Sleep(d time.Duration) {
 	set := false
 	a.wait(d+busyDelay, func(fd uintptr) (done bool) {
 		if done, set = set, true; !done {
-			setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(d, 1)))}
-			_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, fd, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
+			setAlarm(fd, d)
 		}
 		return done
 	})
+}
+
+// Set has the alarm ring once, after d, in place of any earlier setting. Any goroutine may call it.
+func (a *Alarm) Set(d time.Duration) { _ = a.raw.Control(func(fd uintptr) { setAlarm(fd, d) }) }
+
+// OnRing calls f at once and after each ring, until the alarm is closed. It takes the place of Sleep.
+func (a *Alarm) OnRing(f func()) {
+	_ = a.raw.Read(func(uintptr) (done bool) { f(); return false })
+}
+
+func setAlarm(fd uintptr, d time.Duration) {
+	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(d, 1)))}
+	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, fd, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
 }

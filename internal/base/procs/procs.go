@@ -30,8 +30,6 @@ const (
 	// A trial has failed if it ends within trialTime. The pause before the next is then twice the last, and otherwise leastPause.
 	trialTime                = 2 * time.Second
 	leastPause, longestPause = samples * sampleEvery, 16 * time.Second
-	// A load counts hurriedWeight times if clients wait for each step of it.
-	hurriedWeight = 2
 	// The count cannot change during a collection. So each of few processors has at most so much to scan, which takes a fraction of a second.
 	maxScanned = 256 << 20
 )
@@ -40,6 +38,7 @@ var (
 	most    atomic.Int32 // 0 until Follow has begun
 	raised  = make(chan struct{}, 1)
 	hurried atomic.Bool
+	few     atomic.Bool // the process is on a step
 )
 
 // Most returns how many processors the process may come to use. Pools and limits are sized by it.
@@ -60,48 +59,83 @@ func Hurry() {
 	}
 }
 
-// Follow sets GOMAXPROCS to few whenever those keep up, and otherwise to its present value, until ctx ends.
+// A Step is a count of processors that may be enough. A load counts Weight times
+// against it, or HurriedWeight times if clients wait for each part of that load.
+type Step struct {
+	Count                 int
+	Weight, HurriedWeight float64
+}
+
+// Follow sets GOMAXPROCS to the first step that keeps up, and otherwise to its present value, until ctx ends.
 // A process runs it at most once at a time.
-func Follow(ctx context.Context, few int) {
+func Follow(ctx context.Context, steps ...Step) {
 	all := Most()
-	if few >= all {
+	var l ladder
+	for _, step := range steps {
+		if step.Count < all {
+			l = append(l, governor{Step: step})
+		}
+	}
+	if len(l) == 0 {
 		return
 	}
 	most.Store(int32(all))
 	defer runtime.GOMAXPROCS(all)
-	timer := time.NewTimer(0)
+	defer startKernelTimers()()
+	defer few.Store(false)
+	timer := NewTimer(0)
 	defer timer.Stop()
-	g, scanned := governor{few: float64(few)}, []metrics.Sample{{Name: "/gc/scan/total:bytes"}}
-	for watch := steady.NewStopwatch(); ; {
-		wait, wasFew := steady.UntilNext(sampleEvery), g.isFew
+	scanned := []metrics.Sample{{Name: "/gc/scan/total:bytes"}}
+	for watch, count := steady.NewStopwatch(), all; ; {
+		wait := steady.UntilNext(sampleEvery)
 		due := watch.Elapsed() + wait
 		timer.Reset(wait)
 		select {
 		case <-ctx.Done():
 			return
 		case <-raised:
-			g.raise(watch.Elapsed())
+			l.raise(watch.Elapsed())
 		case <-timer.C:
 			runtime.Gosched() // a timer's goroutine goes ahead of the queue
 			now := watch.Elapsed()
 			metrics.Read(scanned)
-			g.sample(reading{
-				at: now, spent: processorTime(), hurried: hurried.Swap(false),
-				late: now-due > lateAfter, large: scanned[0].Value.Uint64() > uint64(few)*maxScanned,
-			})
+			l.sample(reading{at: now, spent: processorTime(), hurried: hurried.Swap(false), late: now-due > lateAfter, scanned: scanned[0].Value.Uint64()})
 		}
-		// A change stops the world, after any collection that is under way.
-		if g.isFew && !wasFew {
-			runtime.GOMAXPROCS(few)
-		} else if wasFew && !g.isFew {
-			runtime.GOMAXPROCS(all)
+		if wanted := l.count(all); wanted != count {
+			count = wanted
+			few.Store(count < all && Try("timer"))
+			runtime.GOMAXPROCS(count) // which stops the world, after any collection that is under way
 		}
 	}
 }
 
+// A ladder has a governor for each step, the smallest first.
+type ladder []governor
+
+func (l ladder) raise(now time.Duration) {
+	for i := range l {
+		l[i].raise(now)
+	}
+}
+
+func (l ladder) sample(r reading) {
+	for i := range l {
+		l[i].sample(r)
+	}
+}
+
+func (l ladder) count(all int) int {
+	for i := range l {
+		if l[i].isFew {
+			return l[i].Count
+		}
+	}
+	return all
+}
+
 // A governor decides whether there are few processors, or all.
 type governor struct {
-	few      float64
+	Step
 	isFew    bool
 	readings [samples + 1]reading // the newest first
 
@@ -114,7 +148,7 @@ type reading struct {
 	at, spent time.Duration
 	hurried   bool // since the last
 	late      bool
-	large     bool // the heap is
+	scanned   uint64 // the bytes that a collection must scan
 }
 
 func (g *governor) raise(now time.Duration) {
@@ -131,9 +165,11 @@ func (g *governor) sample(r reading) {
 	copy(g.readings[1:], g.readings[:])
 	g.readings[0] = r
 	share, since := g.share(samples), r.at-g.changedAt
-	unfit := r.large || r.late && g.readings[1].late
+	unfit := r.scanned > uint64(g.Count)*maxScanned || r.late && g.readings[1].late
 	if r.hurried {
-		share *= hurriedWeight
+		share *= g.HurriedWeight
+	} else {
+		share *= g.Weight
 	}
 	switch {
 	case g.isFew: // the samples from before a trial do not count against it
@@ -148,5 +184,5 @@ func (g *governor) sample(r reading) {
 // share returns how much of the few processors the latest samples have taken.
 func (g *governor) share(samples int) float64 {
 	last, first := g.readings[0], g.readings[samples]
-	return float64(last.spent-first.spent) / float64(max(last.at-first.at, 1)) / g.few
+	return float64(last.spent-first.spent) / float64(max(last.at-first.at, 1)) / float64(g.Count)
 }

@@ -8,17 +8,19 @@ import (
 	"golang.org/x/sys/unix"
 
 	"corvale.example/harrowgate/internal/base/descriptor"
+	"corvale.example/harrowgate/internal/base/procs"
 )
 
 // A quietWaiter waits in Go's poller, so that one thread can do all of an edge's work.
 type quietWaiter struct {
 	poller *descriptor.Poller[int]
 	alarm  *descriptor.Alarm
+	timer  *procs.Timer
 }
 
 // newQuietWaiter returns a waiter for the reader of these sockets, which does not wait once ctx has ended.
 func newQuietWaiter(ctx context.Context, sockets []*socket) (_ waiter, release func(), err error) {
-	var w quietWaiter
+	w := quietWaiter{timer: procs.NewTimer(0)}
 	if w.poller, err = descriptor.NewPoller[int](len(sockets) + 1); err != nil {
 		return nil, nil, err
 	}
@@ -57,4 +59,11 @@ func (w quietWaiter) await(polled []unix.PollFd, timeout int) bool {
 	return len(events) > 0
 }
 
-func (w quietWaiter) nap(d time.Duration) { w.alarm.Sleep(d) }
+func (w quietWaiter) nap(d time.Duration) {
+	if !procs.Few() {
+		w.alarm.Sleep(d)
+		return
+	}
+	w.timer.Reset(d)
+	<-w.timer.C
+}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/procs"
 	"corvale.example/harrowgate/internal/base/steady"
 	"corvale.example/harrowgate/internal/edge"
 )
@@ -21,7 +22,7 @@ type Ticker struct {
 	// C delivers one tick. The next needs a call of Next.
 	C <-chan time.Time
 
-	timer *time.Timer
+	timer *procs.Timer
 	of    *tickers
 }
 
@@ -35,7 +36,7 @@ type tickers struct {
 
 // NewTicker returns a ticker that is set.
 func (h *Hub) NewTicker() *Ticker {
-	timer := time.NewTimer(steady.UntilNext(edge.TickInterval))
+	timer := procs.NewTimer(steady.UntilNext(edge.TickInterval))
 	return &Ticker{C: timer.C, timer: timer, of: &h.tickers}
 }
 

@@ -15,6 +15,7 @@ import (
 	"corvale.example/harrowgate/internal/base/congestion"
 	"corvale.example/harrowgate/internal/base/gather"
 	"corvale.example/harrowgate/internal/base/nowait"
+	"corvale.example/harrowgate/internal/base/procs"
 	"corvale.example/harrowgate/internal/base/steady"
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/hub"
@@ -392,9 +393,9 @@ func (l *link) appendOthers(frames []byte) []byte {
 
 func (l *link) write(ctx context.Context, conn *tls.Conn) error {
 	socket := conn.NetConn().(*gather.Socket)
-	pings := time.NewTimer(linkPing)
+	pings := procs.NewTimer(linkPing)
 	defer pings.Stop()
-	rested := time.NewTimer(0)
+	rested := procs.NewTimer(0)
 	defer rested.Stop()
 	var pieces [][]byte     // of copies
 	var due <-chan struct{} // this and the next are nil while the lineup is only planned
@@ -428,7 +429,7 @@ func (l *link) write(ctx context.Context, conn *tls.Conn) error {
 }
 
 // takeDue appends the copies and batches that are due, and sets a timer if more will be.
-func (l *link) takeDue(pieces [][]byte, frames []byte, rested *time.Timer) ([][]byte, []byte) {
+func (l *link) takeDue(pieces [][]byte, frames []byte, rested *procs.Timer) ([][]byte, []byte) {
 	now, u := l.hub.Lock(), l.hub.Core.Uplink
 	if !l.isCurrent() {
 		l.hub.Unlock() // which wakes the link that serves in this one's place

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"corvale.example/harrowgate/internal/base/procs"
 	"corvale.example/harrowgate/internal/base/steady"
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/accept"
@@ -97,12 +98,15 @@ func (c *client) expiryClock(now time.Duration) uint64 {
 
 // watch keeps what is known of the groups up to date, until ctx ends.
 func (h *home) watch(ctx context.Context) {
+	timer := procs.NewTimer(0)
+	defer timer.Stop()
 	for {
 		h.keepLease()
+		timer.Reset(steady.UntilNext(50 * time.Millisecond))
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(steady.UntilNext(50 * time.Millisecond)):
+		case <-timer.C:
 		}
 	}
 }

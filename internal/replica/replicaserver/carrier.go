@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/procs"
 	"corvale.example/harrowgate/internal/base/steady"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -15,7 +16,7 @@ import (
 
 const (
 	carryPurpose = "harrowgate: a message between groups, version 1"
-	carryTick    = 25 * time.Millisecond
+	carryTick    = 20 * time.Millisecond
 	// carryQueue bounds the messages that wait to be checked. One more is dropped, and its sender asks again.
 	carryQueue = 2 * wire.MaxGroups
 )
@@ -55,7 +56,7 @@ func (c *carrier) take(frame wire.Frame) error {
 
 func (c *carrier) run(ctx context.Context) {
 	s := c.server
-	ticks := time.NewTimer(steady.UntilNext(carryTick))
+	ticks := procs.NewTimer(steady.UntilNext(carryTick))
 	defer ticks.Stop()
 	for {
 		select {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/procs"
 	"corvale.example/harrowgate/internal/base/steady"
 	"corvale.example/harrowgate/internal/replica"
 )
@@ -11,7 +12,7 @@ import (
 // every runs work at multiples of its period since the process began. The periods are multiples
 // of the tick's, so one wake-up serves them all. Waking costs an idle replica more than the work does.
 func every(ctx context.Context, period time.Duration, do func()) {
-	timer := time.NewTimer(steady.UntilNext(period))
+	timer := procs.NewTimer(steady.UntilNext(period))
 	defer timer.Stop()
 	for {
 		select {
@@ -27,12 +28,14 @@ func every(ctx context.Context, period time.Duration, do func()) {
 // tick moves the node's timers, as often as the node asks.
 func (s *server) tick(ctx context.Context) {
 	period := replica.TickInterval
-	timer := time.NewTimer(steady.UntilNext(period))
+	timer := procs.NewTimer(steady.UntilNext(period))
 	defer timer.Stop()
 	event := func() {
 		s.node.Tick()
 		s.copies.tick()
-		period = s.node.TickPeriod()
+		if period = s.node.TickPeriod(); s.node.Leads() {
+			procs.Hurry()
+		}
 	}
 	for {
 		select {

@@ -11,6 +11,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/acked"
 	"corvale.example/harrowgate/internal/base/segment"
+	"corvale.example/harrowgate/internal/base/procs"
 	"corvale.example/harrowgate/internal/base/steady"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -165,11 +166,14 @@ func (s *server) servePeer(ctx context.Context, c *conn) error {
 		period = pulsePeriod
 	}
 	s.running.Go(func() {
+		timer := procs.NewTimer(0)
+		defer timer.Stop()
 		for c.send(s.pulse()) == nil {
+			timer.Reset(steady.UntilNext(period))
 			select {
 			case <-ctx.Done():
 				return
-			case <-time.After(steady.UntilNext(period)):
+			case <-timer.C:
 			}
 		}
 	})

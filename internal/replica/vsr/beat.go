@@ -1,6 +1,12 @@
 package vsr
 
-import "time"
+import (
+	"os"
+	"strings"
+	"time"
+)
+
+var echo = strings.Contains(os.Getenv("HG"), "echo")
 
 // A peer is what this replica last heard from another.
 type peer struct {
@@ -153,6 +159,9 @@ func (r *Replica) beat() {
 	}
 	r.tempo().stamp(m, r.now)
 	p.last, p.sent, p.due, p.asks = *m, r.now, r.now+r.cfg.Heartbeat, false
+	if echo && r.mode == following {
+		p.due += r.cfg.Heartbeat / 2
+	}
 	r.broadcast(m)
 	if r.mode == standing {
 		r.election.invited = false // repeat it, in case it was lost
@@ -213,7 +222,7 @@ func (r *Replica) onBeat(from int, m *Beat) {
 	}
 	switch {
 	case m.Leading:
-		if m.Asks {
+		if m.Asks || echo && r.now-r.pulse.sent >= r.cfg.Heartbeat/4 {
 			r.pulse.due = r.now
 		}
 		r.onPrimaryBeat(from, m)

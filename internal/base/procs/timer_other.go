@@ -1,0 +1,5 @@
+//go:build unix && !linux
+
+package procs
+
+func startKernelTimers() (stop func()) { return func() {} }
