@@ -1,12 +1,6 @@
 package vsr
 
-import (
-	"os"
-	"strings"
-	"time"
-)
-
-var echo = strings.Contains(os.Getenv("HG"), "echo")
+import "time"
 
 // A peer is what this replica last heard from another.
 type peer struct {
@@ -159,9 +153,6 @@ func (r *Replica) beat() {
 	}
 	r.tempo().stamp(m, r.now)
 	p.last, p.sent, p.due, p.asks = *m, r.now, r.now+r.cfg.Heartbeat, false
-	if echo && r.mode == following {
-		p.due += r.cfg.Heartbeat / 2
-	}
 	r.broadcast(m)
 	if r.mode == standing {
 		r.election.invited = false // repeat it, in case it was lost
@@ -222,7 +213,7 @@ func (r *Replica) onBeat(from int, m *Beat) {
 	}
 	switch {
 	case m.Leading:
-		if m.Asks || echo && r.now-r.pulse.sent >= r.cfg.Heartbeat/4 {
+		if m.Asks {
 			r.pulse.due = r.now
 		}
 		r.onPrimaryBeat(from, m)
