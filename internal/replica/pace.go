@@ -51,8 +51,13 @@ func (n *Node) pause(p *proposal) time.Duration {
 const restingSilence = 40 * time.Millisecond
 
 // TickPeriod returns how long the host may wait before the next Tick. Nobody waits for
-// the ticks of a backup that hears its primary and serves no reader, so it needs half as many.
+// the ticks of a backup that hears its primary and serves no reader, so it needs half as many. A node at rest needs
+// far fewer, but any event may end that, and a host that waits for over a beat must ask again after each.
 func (n *Node) TickPeriod() time.Duration {
+	awaited := n.term != nil && len(n.term.queue)+len(n.term.unlogged) > 0 || n.reads.HasReaders() || n.reads.IsIndexing()
+	if rest := n.vsr.Outlook().Rest; rest > 0 && !awaited {
+		return rest
+	}
 	if n.term != nil || !n.serving() || n.reads.HasReaders() || !n.health.InStep(n.config.Index) {
 		return TickInterval
 	}

@@ -38,6 +38,9 @@ func (s *Scheduler) startIndexing() {
 	x.builder = logindex.NewBuilder(x.index, s.config.NewDecoder(), s.disk, int64(x.unit))
 }
 
+// IsIndexing reports whether the index is behind, and so its next step waits for a Tick.
+func (s *Scheduler) IsIndexing() bool { return s.indexing.behind }
+
 func (s *Scheduler) advanceIndex() {
 	x, applied := &s.indexing, s.applied.Op
 	if x.stepping || applied == x.seen || s.host.Now() < x.due && (x.behind || s.disk.Reach(x.seen+1, x.unit) > applied) {

@@ -139,7 +139,7 @@ func (m *Monitor) observe(r *vsr.Replica, local Local) {
 	m.busy.add(applying, m.elapsed, quickly)
 	m.longBusy.add(applying, m.elapsed, busyMemory)
 	m.own = report{
-		linked: local.Linked, full: local.Full, crowded: local.Crowded, disk: local.Disk, starved: m.starved(), keepsUp: m.InStep(m.self) && r.Sight(m.self).Head >= m.outlook.Commit,
+		linked: local.Linked, full: local.Full, crowded: local.Crowded, disk: local.Disk, starved: m.starved(before.Rest), keepsUp: m.InStep(m.self) && r.Sight(m.self).Head >= m.outlook.Commit,
 		readers: local.Readers, succession: m.succession(), firstLaggard: m.firstLaggard(), linkQueue: m.linkQueue(), busy: float64(max(m.busy, m.longBusy)),
 	}
 	m.logRate.add(float64(m.outlook.AppliedBytes-before.AppliedBytes)/m.elapsed.Seconds(), m.elapsed, slowly)

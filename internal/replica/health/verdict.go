@@ -58,9 +58,9 @@ func (v *Verdict) inStep() bool { return v.Trouble == "" }
 
 func (v *Verdict) sound() bool { return v.inStep() && !v.Starved }
 
-func (m *Monitor) starved() bool {
+func (m *Monitor) starved(rest time.Duration) bool {
 	late := 0.0
-	if m.elapsed > lateTick {
+	if m.elapsed > rest+lateTick {
 		late = 1
 	}
 	m.lateTicks.add(late, m.elapsed, quickly)

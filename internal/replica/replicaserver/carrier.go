@@ -64,7 +64,7 @@ func (c *carrier) run(ctx context.Context) {
 			return
 		case <-ticks.C:
 			c.tick()
-			ticks.Reset(steady.UntilNext(carryTick))
+			ticks.Reset(s.ticker.untilChore(carryTick))
 		case signed := <-c.arrived:
 			if err := c.receive(signed); err != nil {
 				s.warn("refused a message from another group", "error", err)

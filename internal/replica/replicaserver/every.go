@@ -2,6 +2,7 @@ package replicaserver
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"corvale.example/harrowgate/internal/base/procs"
@@ -25,15 +26,21 @@ func every(ctx context.Context, period time.Duration, do func()) {
 	}
 }
 
+// A ticker times the node's ticks.
+type ticker struct {
+	timer  *procs.Timer // guarded by the node's lock
+	period atomic.Int64 // as it was last set
+}
+
 // tick moves the node's timers, as often as the node asks.
 func (s *server) tick(ctx context.Context) {
-	period := replica.TickInterval
-	timer := procs.NewTimer(steady.UntilNext(period))
-	defer timer.Stop()
+	t := &s.ticker
+	s.enter(func() { t.timer = procs.NewTimer(0) })
+	defer t.timer.Stop()
 	event := func() {
 		s.node.Tick()
 		s.copies.tick()
-		if period = s.node.TickPeriod(); s.node.Leads() {
+		if t.set(s.node.TickPeriod()); s.node.Leads() {
 			procs.Hurry()
 		}
 	}
@@ -41,9 +48,27 @@ func (s *server) tick(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-timer.C:
+		case <-t.timer.C:
 			s.enter(event)
-			timer.Reset(steady.UntilNext(period))
 		}
 	}
+}
+
+func (t *ticker) set(period time.Duration) {
+	t.period.Store(int64(period))
+	t.timer.Reset(steady.UntilNext(period))
+}
+
+// watch follows each event, which may have ended the node's rest.
+func (t *ticker) watch(node *replica.Node) {
+	if set := time.Duration(t.period.Load()); set > 2*replica.TickInterval {
+		if period := node.TickPeriod(); period < set {
+			t.set(period)
+		}
+	}
+}
+
+// untilChore returns the time until a chore's next turn, which is never more frequent than the ticks.
+func (t *ticker) untilChore(period time.Duration) time.Duration {
+	return steady.UntilNext(max(period, time.Duration(t.period.Load())))
 }

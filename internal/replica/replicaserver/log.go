@@ -8,7 +8,7 @@ import (
 	"corvale.example/harrowgate/internal/replica/health"
 )
 
-const narrateEvery = 20 * time.Millisecond
+const narrateEvery = 50 * time.Millisecond
 
 // narrate logs changes in the node's state. It has a goroutine of its own, so
 // that a log that blocks holds up nothing else.

@@ -76,6 +76,7 @@ type server struct {
 	node   *replica.Node
 	posted []*sendQueue // have been posted to since mu was locked
 	copies dormitory
+	ticker ticker
 
 	lanes       [vsr.Lanes]*lane
 	pool        *pool
@@ -340,6 +341,7 @@ func (s *server) locked(event func(), posted []*sendQueue) []*sendQueue {
 	s.watchRevocations()
 	s.watchPast()
 	s.watchNames()
+	s.ticker.watch(s.node)
 	s.copies.set(s.node.CopiesCanWait())
 	if err := s.node.Err(); err != nil {
 		s.halt(err)

@@ -42,6 +42,7 @@ type pulse struct {
 	due    time.Duration
 	asks   bool // the next beat asks for answers
 	ticked time.Duration
+	rest   rest
 	slack  time.Duration // added to Suspect and Silence while this process is short of processor time
 }
 
@@ -76,7 +77,7 @@ func (r *Replica) PeerDown(i int) {
 // watchClock forgives silence during which this process did not run: the
 // peers' beats may be waiting in its sockets.
 func (r *Replica) watchClock() {
-	gap := r.now - r.pulse.ticked - r.cfg.Heartbeat
+	gap := r.now - r.pulse.ticked - r.pulse.rest.tickPeriod(&r.cfg)
 	r.pulse.slack = max(0, r.pulse.slack-(r.now-r.pulse.ticked)/slackDecay)
 	if gap < 2*r.cfg.Suspect { // a longer one is a pause, and says nothing about load
 		r.pulse.slack = max(r.pulse.slack, lateFactor*gap)
@@ -116,6 +117,7 @@ func (r *Replica) complaining() bool {
 // when its part changes.
 func (r *Replica) beat() {
 	p, complaining := &r.pulse, r.complaining()
+	p.rest.watch(r)
 	if r.now < p.due && p.last.View == r.meta.View && p.last.Complaining == complaining &&
 		p.last.Leading == (r.mode == leading) && p.last.Member == r.member() && p.last.Far == r.backup.far {
 		return
@@ -152,7 +154,7 @@ func (r *Replica) beat() {
 		}
 	}
 	r.tempo().stamp(m, r.now)
-	p.last, p.sent, p.due, p.asks = *m, r.now, r.now+r.cfg.Heartbeat, false
+	p.last, p.sent, p.due, p.asks = *m, r.now, r.now+p.rest.beatPeriod(&r.cfg), false
 	r.broadcast(m)
 	if r.mode == standing {
 		r.election.invited = false // repeat it, in case it was lost

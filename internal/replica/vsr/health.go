@@ -109,6 +109,7 @@ type Outlook struct {
 	Mending                      bool // it is fetching entries that it should already hold
 	Checkpointing                bool
 	Applying                     time.Duration // in all, for how long this run has had entries on its apply lane
+	Rest                         time.Duration // how far apart its ticks may be while it rests, or else 0
 
 	// These are set at a primary. Unanswered is the age of its oldest entry that is not yet
 	// applied, and Quickest the least time that an entry of its view has taken to commit.
@@ -125,6 +126,9 @@ func (r *Replica) Outlook() Outlook {
 		View: r.meta.View, Primary: -1, Head: max(r.log.head().Op, r.backup.head), Commit: max(r.commit, r.backup.commit),
 		Applied: a.finished, AppliedBytes: a.bytes, AppliedNumbers: a.numbers, Mending: r.repair.from != 0,
 		Checkpointing: r.saver.busy, Applying: a.busyTime(r.now),
+	}
+	if r.pulse.rest.resting {
+		o.Rest = r.cfg.restingBeat()
 	}
 	if r.hasPrimary() {
 		o.Primary = r.cfg.primaryOf(r.meta.View)

@@ -124,6 +124,7 @@ func (r *Replica) stop(err error) {
 func (r *Replica) Tick() {
 	if r.enter() {
 		r.watchClock()
+		r.pulse.rest.tick(r)
 		r.watchQuorum()
 		r.watchFences()
 		r.watchPaths()
