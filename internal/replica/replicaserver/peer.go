@@ -35,6 +35,8 @@ const (
 	pulseTimeout = 1500 * time.Millisecond
 	// Only the control route's pulses are read for their clocks. At its period, the others' would be most of what an idle replica sends.
 	rarePulsePeriod = 2 * pulsePeriod
+	// An extra route is idle at most loads. While it is not, bytes that go unacknowledged end it as soon as any other.
+	extraPulsePeriod = 10 * pulsePeriod
 
 	firstRedial = 5 * time.Millisecond
 	lastRedial  = 200 * time.Millisecond
@@ -109,7 +111,7 @@ func (s *server) routePatience() time.Duration {
 
 func (s *server) awaitPulses(c *conn, r *route) error {
 	pulse := make([]byte, pulseSize)
-	wait := s.routePatience()
+	wait := s.routePatience() + max(0, r.pulsePeriod(c)-rarePulsePeriod)
 	for {
 		if err := c.socket.SetReadDeadline(time.Now().Add(wait)); err != nil {
 			return err
@@ -161,15 +163,11 @@ func (s *server) servePeer(ctx context.Context, c *conn) error {
 	if r.out.Load() == nil {
 		signal(r.redial)
 	}
-	period := rarePulsePeriod
-	if r.channel == vsr.ChannelControl {
-		period = pulsePeriod
-	}
 	s.running.Go(func() {
 		timer := procs.NewTimer(0)
 		defer timer.Stop()
 		for c.send(s.pulse()) == nil {
-			timer.Reset(steady.UntilNext(period))
+			timer.Reset(steady.UntilNext(r.pulsePeriod(c)))
 			select {
 			case <-ctx.Done():
 				return

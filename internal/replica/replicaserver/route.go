@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -55,6 +56,17 @@ func newPeers(count int) []peer {
 
 // extra reports whether the route is not its channel's first. It is dialled only while the peer answers.
 func (r *route) extra() bool { return vsr.Channel(r.number) >= vsr.Channels }
+
+// pulsePeriod returns the time between the pulses on one of the route's connections.
+func (r *route) pulsePeriod(c *conn) time.Duration {
+	switch {
+	case r.channel == vsr.ChannelControl:
+		return pulsePeriod
+	case r.extra() && c.speaks > wire.OldestFormat: // version 0.6.0 does not wait so long
+		return extraPulsePeriod
+	}
+	return rarePulsePeriod
+}
 
 // queue returns the route's share of its channel's queue.
 func (r *route) queue() int {

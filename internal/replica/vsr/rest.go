@@ -34,13 +34,15 @@ func (s *rest) tickPeriod(c *Config) time.Duration {
 	return c.Heartbeat
 }
 
-// beatPeriod is a little short of a resting tick's, so that each of those brings a beat.
+// beatPeriod is the longest time between two beats. At rest they leave with the ticks, a little sooner.
 func (s *rest) beatPeriod(c *Config) time.Duration {
 	if s.resting {
-		return max(c.restingBeat()-c.Heartbeat/2, c.Heartbeat)
+		return c.restingBeat() + c.Heartbeat/2
 	}
 	return c.Heartbeat
 }
+
+var echo = strings.Contains(os.Getenv("HG"), "echo")
 
 // tick is the only time at which a rest begins.
 func (s *rest) tick(r *Replica) {
@@ -49,7 +51,9 @@ func (s *rest) tick(r *Replica) {
 	}
 	s.watch(r)
 	s.resting = r.now-s.stirred >= restAfter && !strings.Contains(os.Getenv("HG"), "norest")
-	s.slow = s.resting
+	if s.slow = s.resting; s.resting && (!echo || r.mode == leading) && r.now-r.pulse.sent >= r.cfg.restingBeat()-r.cfg.Heartbeat/2 {
+		r.pulse.due = r.now
+	}
 }
 
 // watch follows every event.
