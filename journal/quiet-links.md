@@ -35,3 +35,7 @@ Sending a state with each answer to a ping would save about a fifth more (est.).
 
 Fewer frames shift every later random draw of the simulator, and [an earlier attempt](quiet-nodes.md#what-failed) was withdrawn because stories then failed.
 This time one of them, `TestDipsOfAllLinksInAShortageDoNotKeepChangingThePrimary`, was run with 40 seeds. It failed for three with the rule, and for three others without it. The fault lay in the story, and was mended there.
+
+## Planted bugs
+
+Two stories in `sim/quiet_test.go` watch an idle group's links. They catch a link that says nothing without news, one for which the commit number is no news, and one that is never quiet.

@@ -69,4 +69,4 @@ The prototype with the kernel's timers ends at commit `c7d7866b`. It is in the h
 2. Ticks only when a core has a timer due. The cores now infer starvation from late ticks, so they would have to be told the period.
 3. `GOMAXPROCS` that follows the load. Each change stops the world, a read of a slow disk holds one of the few processors until the monitoring thread takes it back, and the edge sizes its pools by that number.
 
-The last of these was [built later](few-processors.md), and so were [quiet links](quiet-links.md).
+The last of these was [built later](few-processors.md), and so were [quiet links](quiet-links.md). [Resting](resting.md) is the first two.

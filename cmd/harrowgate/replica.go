@@ -15,8 +15,9 @@ import (
 	"corvale.example/harrowgate/internal/replica/replicaserver"
 )
 
-// fewProcessors is what a replica uses while that keeps up. With fewer, writes wait behind its index and its checkpoints: see journal/replicas-time.md.
-const fewProcessors = 3
+// replicaSteps are the processors that a replica uses while those keep up. On a single one, writes wait behind its applying
+// and its index, so that is only for a backup with time to spare, or a primary that is nearly idle: see journal/replicas-time.md.
+var replicaSteps = []procs.Step{{Count: 1, Weight: 2, HurriedWeight: 16}, {Count: 3, Weight: 1, HurriedWeight: 1}}
 
 func init() {
 	register(func() *cobra.Command {
@@ -50,17 +51,7 @@ the others, or with all of them if no majority kept running.`,
 		if err := adjust(replica, &options); err != nil {
 			return err
 		}
-		steps := []procs.Step{{Count: 1, Weight: 2, HurriedWeight: 8}, {Count: fewProcessors, Weight: 1, HurriedWeight: 1}}
-		if !procs.Try("one") {
-			steps = steps[1:]
-		}
-		if procs.Try("lead") {
-			steps[0].HurriedWeight = 2
-		}
-		if procs.Try("high") {
-			steps[0].Weight = 1
-		}
-		go procs.Follow(cmd.Context(), steps...)
+		go procs.Follow(cmd.Context(), replicaSteps...)
 		err = replicaserver.Run(cmd.Context(), replica, options)
 		if errors.Is(err, syscall.EIO) {
 			return fmt.Errorf("%w. If this goes on and the file is not in data/, treat the machine as gone. "+

@@ -66,5 +66,3 @@ func (n *Node) TickPeriod() time.Duration {
 	}
 	return 2 * TickInterval
 }
-
-func (n *Node) Leads() bool { return n.term != nil }

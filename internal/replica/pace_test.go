@@ -45,6 +45,7 @@ func TestABatchWithoutPatienceTakesThoseThatWaitWithIt(t *testing.T) {
 func TestOnlyABackupThatHearsItsPrimaryTicksSlowly(t *testing.T) {
 	c := newCluster(t, nil)
 	c.pass(time.Second)
+	c.connect(c.primary()).write("meter", 1, 10) // or they would rest
 	backup := c.nodes[c.backup(1)]
 	expect(t, "the primary's period", c.primary().TickPeriod(), TickInterval)
 	expect(t, "a backup's", backup.TickPeriod(), 2*TickInterval)

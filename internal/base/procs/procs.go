@@ -38,7 +38,7 @@ var (
 	most    atomic.Int32 // 0 until Follow has begun
 	raised  = make(chan struct{}, 1)
 	hurried atomic.Bool
-	few     atomic.Bool // the process is on a step
+	alone   atomic.Bool
 )
 
 // Most returns how many processors the process may come to use. Pools and limits are sized by it.
@@ -48,6 +48,9 @@ func Most() int {
 	}
 	return runtime.GOMAXPROCS(0)
 }
+
+// Alone reports whether the process has one processor, because that keeps up.
+func Alone() bool { return alone.Load() }
 
 // Raise says that work is waiting for a processor, or is about to. The process soon has all of them, for a while. It never waits.
 func Raise() { nowait.Send(raised) }
@@ -82,7 +85,7 @@ func Follow(ctx context.Context, steps ...Step) {
 	most.Store(int32(all))
 	defer runtime.GOMAXPROCS(all)
 	defer startKernelTimers()()
-	defer few.Store(false)
+	defer alone.Store(false)
 	timer := NewTimer(0)
 	defer timer.Stop()
 	scanned := []metrics.Sample{{Name: "/gc/scan/total:bytes"}}
@@ -103,7 +106,7 @@ func Follow(ctx context.Context, steps ...Step) {
 		}
 		if wanted := l.count(all); wanted != count {
 			count = wanted
-			few.Store(count < all && Try("timer"))
+			alone.Store(count == 1)
 			runtime.GOMAXPROCS(count) // which stops the world, after any collection that is under way
 		}
 	}
@@ -133,7 +136,7 @@ func (l ladder) count(all int) int {
 	return all
 }
 
-// A governor decides whether there are few processors, or all.
+// A governor decides whether one step's few processors are enough.
 type governor struct {
 	Step
 	isFew    bool

@@ -10,6 +10,8 @@ import (
 	"time"
 )
 
+var one = Step{Count: 1, Weight: 1, HurriedWeight: 2}
+
 // A process takes a load that costs one thing on one processor, and another on all.
 type process struct {
 	governor
@@ -38,7 +40,7 @@ func TestOneProcessorServesWhileItKeepsUp(t *testing.T) {
 		"too much, as a trial shows": {0.95, 1.05, 0.001, 0.03},
 		"plainly too much":           {1.5, 2, 0, 0},
 	} {
-		p := process{governor: governor{few: 1}}
+		p := process{governor: governor{Step: one}}
 		if share := p.run(5*time.Minute, c.onOne, c.onAll); share < c.least || share > c.most {
 			t.Errorf("%s: it had one processor for %.3f of the time", name, share)
 		}
@@ -46,7 +48,7 @@ func TestOneProcessorServesWhileItKeepsUp(t *testing.T) {
 }
 
 func TestClientsThatWaitGetAllProcessorsAtHalfTheLoad(t *testing.T) {
-	p := process{governor: governor{few: 1}, hurried: true}
+	p := process{governor: governor{Step: one}, hurried: true}
 	if light, heavy := p.run(time.Minute, 0.3, 0.45), p.run(time.Minute, 0.6, 0.95); light < 0.99 || heavy > 0.01 {
 		t.Errorf("it had one processor for %.3f of a light load, and for %.3f of a heavy one", light, heavy)
 	}
@@ -55,7 +57,7 @@ func TestClientsThatWaitGetAllProcessorsAtHalfTheLoad(t *testing.T) {
 func TestAShortageBringsAllProcessorsForAWhile(t *testing.T) {
 	for name, shortage := range map[string]func(*process){
 		"work waits":        func(p *process) { p.raise(p.now) },
-		"the heap is large": func(p *process) { p.sample(reading{at: p.now, spent: p.spent, large: true}) },
+		"the heap is large": func(p *process) { p.sample(reading{at: p.now, spent: p.spent, scanned: maxScanned + 1}) },
 		"two samples are late": func(p *process) {
 			late := reading{at: p.now, spent: p.spent, late: true}
 			if p.sample(late); !p.isFew {
@@ -65,7 +67,7 @@ func TestAShortageBringsAllProcessorsForAWhile(t *testing.T) {
 		},
 		"the load grows": func(p *process) { p.run(2*sampleEvery, 3, 3) },
 	} {
-		p := process{governor: governor{few: 1}}
+		p := process{governor: governor{Step: one}}
 		p.run(time.Minute, 0.1, 0.2)
 		if shortage(&p); p.isFew {
 			t.Errorf("%s, and it keeps one processor", name)
@@ -79,11 +81,32 @@ func TestAShortageBringsAllProcessorsForAWhile(t *testing.T) {
 	}
 }
 
+func TestALadderTakesTheLowestStepThatKeepsUp(t *testing.T) {
+	l := ladder{{Step: Step{Count: 1, Weight: 2, HurriedWeight: 16}}, {Step: Step{Count: 3, Weight: 1, HurriedWeight: 1}}}
+	var r reading
+	for _, c := range []struct {
+		load    float64
+		hurried bool
+		want    int
+	}{{0.3, false, 1}, {0.3, true, 3}, {0.03, true, 1}, {0.7, false, 3}, {4, false, 8}, {0.3, false, 1}} {
+		for range longestPause/sampleEvery + samples {
+			r = reading{at: r.at + sampleEvery, spent: r.spent + time.Duration(c.load*float64(sampleEvery)), hurried: c.hurried}
+			l.sample(r)
+		}
+		if got := l.count(8); got != c.want {
+			t.Errorf("%+v: it has %d processors", c, got)
+		}
+	}
+	if l.raise(r.at); l.count(8) != 8 {
+		t.Errorf("work waits, and it has %d processors", l.count(8))
+	}
+}
+
 func TestFollowSetsGoAndLeavesItAsItWas(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(3))
 	ctx, stop := context.WithCancel(t.Context())
 	var following sync.WaitGroup
-	following.Go(func() { Follow(ctx, 1) })
+	following.Go(func() { Follow(ctx, one) })
 	for runtime.GOMAXPROCS(0) != 1 {
 		time.Sleep(time.Millisecond)
 	}

@@ -14,8 +14,8 @@ import (
 // A Timer is a time.Timer for work that comes many times a second.
 //
 // One of Go's timers wakes an idle process four times: its poller sleeps whole milliseconds and then once more, and
-// its monitoring thread wakes at the same time and naps again. So while the process is on a step, a Timer waits in the kernel,
-// which wakes one thread. Otherwise it is Go's, since a process whose processors are all busy seldom asks the kernel.
+// its monitoring thread wakes at the same time and naps again. So while the process is Alone, a Timer waits in the kernel,
+// which wakes one thread. Otherwise it is Go's: passing the kernel's ring on would wake a second, and busy processors seldom ask the kernel.
 type Timer struct {
 	C <-chan time.Time
 
@@ -38,7 +38,7 @@ func (t *Timer) Reset(d time.Duration) {
 	k := &kernel
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if !few.Load() || k.set == nil {
+	if !Alone() || k.set == nil {
 		k.remove(t)
 		t.timer.Reset(d)
 		return
@@ -60,9 +60,6 @@ func (t *Timer) Stop() {
 	kernel.remove(t)
 	t.timer.Stop()
 }
-
-// Few reports whether the process is on a step.
-func Few() bool { return few.Load() }
 
 // A timer may be late by together, to share the ring of another.
 const together = 100 * time.Microsecond

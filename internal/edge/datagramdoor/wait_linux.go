@@ -59,8 +59,9 @@ func (w quietWaiter) await(polled []unix.PollFd, timeout int) bool {
 	return len(events) > 0
 }
 
+// nap avoids the alarm where it can, since that sets one of Go's timers too.
 func (w quietWaiter) nap(d time.Duration) {
-	if !procs.Few() {
+	if !procs.Alone() {
 		w.alarm.Sleep(d)
 		return
 	}

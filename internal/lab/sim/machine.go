@@ -147,8 +147,11 @@ func (m *machine) runNode(disk *store.Store, found vsr.Recovered) {
 	m.node = replica.New(config, m, watched, found)
 	m.node.ShareMachines(p.Group.Count)
 	m.serveMovers(disk)
-	last := ""
+	last, turn := "", 0
 	m.every(20*ms, func() {
+		if turn++; turn%3 != 0 && m.rests() {
+			return
+		}
 		m.node.Tick()
 		m.onCopy = m.onCopy && m.node.History().OnCopy()
 		if err := m.node.Err(); err != nil {
@@ -165,6 +168,9 @@ func (m *machine) runNode(disk *store.Store, found vsr.Recovered) {
 		}
 	})
 }
+
+// rests reports whether the node needs fewer ticks than a simulated one gets anyway.
+func (m *machine) rests() bool { return m.node.TickPeriod() > 20*ms }
 
 // watchRecovery counts a disk as good again once its replica says so, and
 // checks that claim against what a power cut would leave.

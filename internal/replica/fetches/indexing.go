@@ -39,7 +39,7 @@ func (s *Scheduler) startIndexing() {
 }
 
 // IsIndexing reports whether the index is behind, and so its next step waits for a Tick.
-func (s *Scheduler) IsIndexing() bool { return s.indexing.behind }
+func (s *Scheduler) IsIndexing() bool { return s.behind }
 
 func (s *Scheduler) advanceIndex() {
 	x, applied := &s.indexing, s.applied.Op

@@ -40,9 +40,7 @@ func (s *server) tick(ctx context.Context) {
 	event := func() {
 		s.node.Tick()
 		s.copies.tick()
-		if t.set(s.node.TickPeriod()); s.node.Leads() {
-			procs.Hurry()
-		}
+		t.set(s.node.TickPeriod())
 	}
 	for {
 		select {

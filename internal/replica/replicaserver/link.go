@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/lobby"
+	"corvale.example/harrowgate/internal/base/procs"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica"
@@ -135,6 +136,7 @@ func (s *server) readLink(c *conn, out *sendQueue, edge *replica.Edge, relieved 
 			err = s.takeLockedKeys(frame)
 			continue
 		case wire.TypeBatch:
+			procs.Hurry() // every write waits for the primary
 			c.socket.ReadAhead()
 		case wire.TypeCopy:
 			if c.socket.ReadAhead(); !copies {

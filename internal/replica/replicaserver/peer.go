@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/acked"
-	"corvale.example/harrowgate/internal/base/segment"
 	"corvale.example/harrowgate/internal/base/procs"
+	"corvale.example/harrowgate/internal/base/segment"
 	"corvale.example/harrowgate/internal/base/steady"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/replica/vsr"

@@ -72,11 +72,12 @@ type server struct {
 	opening   opening                   // the node may be used only once it is over
 	store     *store.Store              // nil until then
 
-	mu     sync.Mutex // the node's lock
-	node   *replica.Node
-	posted []*sendQueue // have been posted to since mu was locked
-	copies dormitory
-	ticker ticker
+	mu      sync.Mutex // the node's lock
+	node    *replica.Node
+	posted  []*sendQueue // have been posted to since mu was locked
+	copies  dormitory
+	ticker  ticker
+	urgency urgency
 
 	lanes       [vsr.Lanes]*lane
 	pool        *pool
@@ -403,7 +404,9 @@ func (s *server) Random() uint64 {
 }
 
 // Run implements [vsr.Host].
-func (s *server) Run(lane vsr.Lane, work, done func()) { s.lanes[lane].add(job{work, done}) }
+func (s *server) Run(lane vsr.Lane, work, done func()) {
+	s.lanes[lane].add(job{work, s.urgency.watch(lane, s.Now, done)})
+}
 
 // Spawn implements [replica.Host].
 func (s *server) Spawn(work, done func()) { s.pool.add(job{work, done}) }

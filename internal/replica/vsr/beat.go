@@ -215,7 +215,7 @@ func (r *Replica) onBeat(from int, m *Beat) {
 	}
 	switch {
 	case m.Leading:
-		if m.Asks || echo && r.pulse.rest.resting && r.now-r.pulse.sent >= r.cfg.Heartbeat {
+		if m.Asks {
 			r.pulse.due = r.now
 		}
 		r.onPrimaryBeat(from, m)

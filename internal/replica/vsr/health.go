@@ -128,7 +128,7 @@ func (r *Replica) Outlook() Outlook {
 		Checkpointing: r.saver.busy, Applying: a.busyTime(r.now),
 	}
 	if r.pulse.rest.resting {
-		o.Rest = r.cfg.restingBeat()
+		o.Rest = min(r.cfg.restingBeat(), r.cfg.Scrub)
 	}
 	if r.hasPrimary() {
 		o.Primary = r.cfg.primaryOf(r.meta.View)

@@ -1,8 +1,6 @@
 package vsr
 
 import (
-	"os"
-	"strings"
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -34,7 +32,7 @@ func (s *rest) tickPeriod(c *Config) time.Duration {
 	return c.Heartbeat
 }
 
-// beatPeriod is the longest time between two beats. At rest they leave with the ticks, a little sooner.
+// beatPeriod is the longest time between two beats. At rest they leave with the ticks, which come sooner.
 func (s *rest) beatPeriod(c *Config) time.Duration {
 	if s.resting {
 		return c.restingBeat() + c.Heartbeat/2
@@ -42,17 +40,15 @@ func (s *rest) beatPeriod(c *Config) time.Duration {
 	return c.Heartbeat
 }
 
-var echo = strings.Contains(os.Getenv("HG"), "echo")
-
 // tick is the only time at which a rest begins.
 func (s *rest) tick(r *Replica) {
 	if !calm(r) {
 		s.stirred = r.now
 	}
 	s.watch(r)
-	s.resting = r.now-s.stirred >= restAfter && !strings.Contains(os.Getenv("HG"), "norest")
-	if s.slow = s.resting; s.resting && (!echo || r.mode == leading) && r.now-r.pulse.sent >= r.cfg.restingBeat()-r.cfg.Heartbeat/2 {
-		r.pulse.due = r.now
+	s.resting = r.now-s.stirred >= restAfter
+	if s.slow = s.resting; s.resting {
+		r.pulse.due = min(r.pulse.due, max(r.now, r.pulse.sent+r.cfg.Heartbeat))
 	}
 }
 
@@ -60,7 +56,7 @@ func (s *rest) tick(r *Replica) {
 func (s *rest) watch(r *Replica) {
 	if last := r.log.head().Last; last != s.last || s.resting && !calm(r) {
 		s.last, s.stirred, s.resting = last, r.now, false
-		r.pulse.due = min(r.pulse.due, r.pulse.sent+r.cfg.Heartbeat)
+		r.pulse.due = min(r.pulse.due, r.now+r.cfg.Heartbeat)
 	}
 }
 
