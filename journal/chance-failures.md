@@ -74,3 +74,6 @@ then repeat fast enough to be babbling. In `TestHandoverUnderLoad`, as in any te
 Run 25 times each, side by side on four busy cores, it failed once at `c38d5cd4` and never at `0e60bc69`. `TestSlowPrimaryGivesWay/disk` did not finish its writes once, at a load average of 700.
 
 Two more failed in a run of 0.7.0 at a load average of 200, and both tests were wrong. In a drill, every cancellation overtook its command, so no fate was `cancelled`. And by its refused commit, a Kafka fetch on a read that was already open had ended before a record that was just stored.
+
+Two later ones were the harness's. Tests killed `up` a minute after its start, whatever they were waiting for; now each wait has that bound.
+And a local cluster counted as ready while its primary still excused a replica that had been paused, and had yet to hear of its fence.

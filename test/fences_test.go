@@ -50,12 +50,7 @@ func TestWritesResumeByThemselvesAfterASiteIsLost(t *testing.T) {
 	l.progress()
 
 	c.must(primary.Start(), backups[0].Resume())
-	c.ready()
-	for i, s := range c.primaryOf(0).Standings {
-		if s.Excused {
-			t.Errorf("replica %d is back, and still excused", i)
-		}
-	}
+	c.ready() // which needs both excuses to end
 	l.finish()
 }
 

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/local/localtest"
@@ -36,13 +37,14 @@ type upProcess struct {
 // up also returns a view of its cluster, which owns no process.
 func up(t *testing.T, dir string, flags ...string) (*upProcess, *cluster) {
 	t.Helper()
-	u := &upProcess{cmd: exec.CommandContext(localtest.Context(t), localtest.Binary(t), append([]string{"up", "--json", "--dir", dir}, flags...)...)}
+	u := &upProcess{cmd: exec.CommandContext(t.Context(), localtest.Binary(t), append([]string{"up", "--json", "--dir", dir}, flags...)...)}
 	u.cmd.Stderr = t.Output()
 	stdout, err := u.cmd.StdoutPipe()
 	if err = errors.Join(err, u.cmd.Start()); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = u.cmd.Wait() })
+	defer u.limit().Stop()
 	line, err := bufio.NewReader(stdout).ReadBytes('\n')
 	if err = errors.Join(err, json.Unmarshal(line, u)); err != nil {
 		t.Fatalf("up printed %q: %v", line, err)
@@ -61,8 +63,14 @@ func up(t *testing.T, dir string, flags ...string) (*upProcess, *cluster) {
 	return u, &cluster{c, t}
 }
 
+// limit bounds one wait for the process, which may live for as long as its test.
+func (u *upProcess) limit() *time.Timer {
+	return time.AfterFunc(localtest.Patience, func() { _ = u.cmd.Process.Kill() })
+}
+
 func (u *upProcess) stop(t *testing.T, sig syscall.Signal) {
 	t.Helper()
+	defer u.limit().Stop()
 	if err := errors.Join(u.cmd.Process.Signal(sig), u.cmd.Wait()); err != nil {
 		t.Fatalf("up did not stop cleanly on %v: %v", sig, err)
 	}

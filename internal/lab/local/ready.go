@@ -31,7 +31,7 @@ func (c *Cluster) Primary(ctx context.Context) (int, error) {
 	return status.Index, err
 }
 
-// WaitReady waits until there is a primary, every replica serves in its view,
+// WaitReady waits until there is a primary, every replica serves in its view and is not excused,
 // and every edge greets gateways. It fails at once if a process is down.
 func (c *Cluster) WaitReady(ctx context.Context) error {
 	for why := errors.New("no time to ask"); ; time.Sleep(pollEvery) {
@@ -66,6 +66,10 @@ func (c *Cluster) groupReady(ctx context.Context, group *admin.Client) error {
 		if r.Status.Status != admin.Normal || r.View != overview.View {
 			return errors.New(strings.TrimSpace(fmt.Sprintf("replica %d is %s in view %d, and the primary is in view %d. %s%s",
 				r.Index, r.Status.Status, r.View, overview.View, r.Waiting, r.Error)))
+		}
+		// A replica that has been paused hears of a new view before it hears of its fence.
+		if standings := overview.Replicas[*overview.Primary].Standings; r.Index < len(standings) && standings[r.Index].Excused {
+			return fmt.Errorf("replica %d is back, and still excused", r.Index)
 		}
 	}
 	return Each(c.Gateways(), func(addr string) error {
