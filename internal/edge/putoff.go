@@ -16,7 +16,8 @@ const (
 	// While parts wait for credit and the backlog is under half of reads.LongBacklog, each tick multiplies the inflow by inflowGrowth.
 	// Otherwise it falls by inflowDecay, down to the rate of wake-ups.
 	inflowGrowth, inflowDecay = 1.2, 0.97
-	// While there has lately been any backlog, it grows only by waryGrowth. The feed may be slow to show what has passed.
+	// At an edge with listeners, or lately with any backlog, it grows only by waryGrowth.
+	// The feed takes a while to show what has passed, and every other edge may have passed as much.
 	waryGrowth = 1.03
 	// A command whose own wake-ups wait for half of reads.LongBacklog gets no further part. So senders at all edges
 	// get equal shares, as their flows do. The others always get leastShare of the rate, in case only this edge is slow.
@@ -75,7 +76,7 @@ func (c *Core) SetBacklog(now time.Duration, backlog reads.Backlog) {
 
 func (g *partGate) earn(now time.Duration, backlog reads.Backlog) {
 	room := max(0, 1-float64(backlog.Takes)/float64(reads.LongBacklog))
-	if backlog.Takes > 0 {
+	if backlog.Takes > 0 || backlog.Watching {
 		g.waryUntil = now + reads.LongBacklog
 	}
 	switch {

@@ -87,6 +87,18 @@ func TestPartsPassAtTheRateOfWakeUpsWhileThoseWaitAndQuicklyOtherwise(t *testing
 	}
 }
 
+// Thirty edges once passed a million recipients before their feeds had shown the first.
+func TestPartsDoNotRushInWhileTheFeedHasYetToShowThem(t *testing.T) {
+	t.Parallel()
+	w, backlog := newWorld(t, 8, Config{}), reads.Backlog{Rate: 8000, Watching: true}
+	w.passWith(time.Second, backlog)
+	a := w.sender("a")
+	a.sendFleet("shed", 32*wire.MaxPartRecipients)
+	if w.passWith(time.Second*3/10, backlog); len(a.frames) < 3 || len(a.frames) > 5 {
+		t.Errorf("%d parts have passed", len(a.frames))
+	}
+}
+
 func TestASmallCommandPassesALargeOneOfTheSameSender(t *testing.T) {
 	t.Parallel()
 	w, long := newWorld(t, 8, Config{}), reads.Backlog{Takes: reads.LongBacklog, Rate: 8000}
@@ -107,7 +119,7 @@ func TestOnlyTheWriterWhoseCommandsWaitIsPutOff(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 8, Config{})
 	room, meter := w.registered("room"), w.registered("meter")
-	w.core.SetBacklog(w.now, reads.Backlog{Takes: reads.LongBacklog, Rate: 8000, Flows: map[uint64]int{reads.FlowOf([]byte("room"), nil): 4000}})
+	w.core.SetBacklog(w.now, reads.Backlog{Takes: reads.RefusingBacklog, Rate: 8000, Flows: map[uint64]int{reads.FlowOf([]byte("room"), nil): 4000}})
 	room.submit(1)
 	meter.submit(1)
 	w.settle()

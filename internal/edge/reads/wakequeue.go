@@ -9,8 +9,13 @@ import (
 )
 
 const (
-	// LongBacklog is how long the wake-ups that wait may take before their senders are put off.
+	// LongBacklog is how long the wake-ups that wait may take before the parts of fleet commands wait.
 	LongBacklog = 500 * time.Millisecond
+	// RefusingBacklog is the same for separate writes. Those are refused, which slows their senders for seconds.
+	RefusingBacklog = 2 * LongBacklog
+	// A wake-up is needless once another edge has woken its gateway, and then takes no time. So a slow edge's queue moves as fast
+	// as the others'. The share of such wake-ups is a mean of about the last shareOver, and counts up to mostNeedless.
+	shareOver, mostNeedless = 512, 0.9
 	// Beyond maxFlows, further ones share noFlow, as do the wake-ups that no record has caused.
 	maxFlows = 1 << 14
 	noFlow   = 0
@@ -19,14 +24,16 @@ const (
 // A Backlog describes the wake-ups that wait at an edge.
 type Backlog struct {
 	Takes time.Duration // to send them all
-	Rate  float64       // a second
+	Rate  float64       // at which they leave the queue, a second
+	// Watching says that the edge has listeners, so commands that pass will show here.
+	Watching bool
 	// Flows has how many wait in each flow, unless all together take under an eighth of LongBacklog.
 	Flows map[uint64]int
 }
 
 // PutsOff reports whether the backlog is long, and has wake-ups for a credential's writes.
 func (b *Backlog) PutsOff(credential []byte) bool {
-	return b.Takes >= LongBacklog && b.Flows[FlowOf(credential, nil)] > 0
+	return b.Takes >= RefusingBacklog && b.Flows[FlowOf(credential, nil)] > 0
 }
 
 // Wait returns the most that a further wake-up of a flow would wait, as long as no other flow begins.
@@ -58,6 +65,7 @@ type wakeQueue struct {
 	flows      map[uint64]*wakeFlow
 	fresh, old fifo[*wakeFlow]
 	count      int
+	needless   float64 // see shareOver
 }
 
 type wakeFlow struct {
@@ -110,18 +118,22 @@ func (q *wakeQueue) next() sleeping {
 
 // sendWakeUps sends as many as the rate allows.
 func (c *Core) sendWakeUps() {
-	for c.wakeQueue.count > 0 && c.wakeRate.allows(c.now) {
-		if c.wakeQueue.next().wakeIfOwed(c) {
-			c.wakeRate.credit--
+	for q := &c.wakeQueue; q.count > 0 && c.wakeRate.allows(c.now); {
+		needless := 1.0
+		if q.next().wakeIfOwed(c) {
+			c.wakeRate.credit, needless = c.wakeRate.credit-1, 0
 		}
+		q.needless += (needless - q.needless) / shareOver
 	}
 }
 
 // Backlog describes the wake-ups that wait. The host gives it to the edge's own core after each Tick.
 func (c *Core) Backlog() Backlog {
-	b := Backlog{Takes: c.wakeRate.takes(c.wakeQueue.count), Rate: c.wakeRate.perSecond}
+	b := Backlog{Rate: c.wakeRate.perSecond / (1 - min(c.wakeQueue.needless, mostNeedless))}
+	b.Takes = time.Duration(float64(c.wakeQueue.count) / b.Rate * float64(time.Second))
 	if c.stems.watched.Len() > 0 { // what the feed has yet to bring waits too, but a feed that is down must stop no sender
 		b.Takes += min(c.now-c.stems.currentAt, LongBacklog*3/4)
+		b.Watching = true
 	}
 	if b.Takes >= LongBacklog/8 {
 		b.Flows = make(map[uint64]int, len(c.wakeQueue.flows))

@@ -79,6 +79,26 @@ func TestAFleetThatSharesAPrefixIsWokenOnceForManyRecords(t *testing.T) {
 	}
 }
 
+func TestWakeUpsThatOtherEdgesHaveMadeNeedlessPutNoSenderOff(t *testing.T) {
+	w := newWorld(t)
+	w.core.wakeRate = newWakeRate(2000)
+	w.fleet(20_000)
+	for i := range 20_000 {
+		w.writeAs("room", i)
+	}
+	if w.pass(2 * tick); !new(w.core.Backlog()).PutsOff([]byte("room")) {
+		t.Fatalf("the backlog takes %v", w.core.Backlog().Takes)
+	}
+	for i := range uint64(20_000) {
+		if i%10 != 0 { // it has had its command, and registers again
+			w.core.Listen(w.now, &Registration{Reader: i, After: w.head(), Lasts: time.Hour, Prefix: fmt.Sprintf("commands/%d/", i), Stem: "commands/"}, new(sleeper))
+		}
+	}
+	if w.pass(time.Second / 4); new(w.core.Backlog()).PutsOff([]byte("room")) || w.core.Stats().Unwoken < 10_000 {
+		t.Errorf("%d wait, and take %v", w.core.Stats().Unwoken, w.core.Backlog().Takes)
+	}
+}
+
 // These are the readers by TLS, HTTPS and MQTT.
 func TestGatewaysThatWaitInAReadTakeTheirTurnsAndAConsumerDoesNot(t *testing.T) {
 	w := newWorld(t)
@@ -149,7 +169,7 @@ func TestTheRateFindsWhatAClusterCanServe(t *testing.T) {
 func TestTheRateRecoversWhenThePrimaryHasMovedFurtherAway(t *testing.T) {
 	w := newWakeRate(math.Inf(1))
 	w.barriers.usual = time.Millisecond
-	for now := time.Duration(0); now < 10*time.Second; {
+	for now := time.Duration(0); now < 5*time.Second; {
 		w.barriers.begin(now)
 		for now += 60 * time.Millisecond; w.allows(now); {
 			w.credit--

@@ -14,6 +14,10 @@ const (
 	rateReview = 50 * time.Millisecond
 	// A trip is late if it takes tripSlack more than usual, and half as long again. It is prompt within promptShare of that slack.
 	tripSlack, promptShare = 25 * time.Millisecond, 0.5
+	// Between sites and on shared machines, trips vary by themselves. So the slack grows by jitterParts of that, up to a usual trip.
+	jitterParts = 6
+	// What is usual is a mean over about so many reviews.
+	usualReviews = 8
 	// Gateways answer only after a round trip, so trips show the rate of up to echoReviews ago. Late ones in two
 	// reviews in a row cut the rate to rateCut of that. One alone only brakes, since a disk may have paused.
 	echoReviews, rateCut = 4, 0.9
@@ -27,6 +31,8 @@ const (
 	mostRise = 2500
 	// For limitKnown after a cut, the rate is near the cluster's limit, and grows by at most laterGrowth.
 	limitKnown, laterGrowth = 3 * time.Second, 0.03
+	// But cuts for another cause may have taken it far below that. Up to safeShare of where they began, it grows by mostGrowth.
+	safeShare = 0.5
 	// While no wake-up waits, each review takes the rate by one part in idleParts back to the first.
 	idleParts = 64
 )
@@ -37,6 +43,7 @@ type wakeRate struct {
 	perSecond   float64
 	past        [echoReviews]float64 // perSecond after the last reviews, oldest first
 	growth      float64
+	safe        float64 // see safeShare
 	lateness    float64 // of the last review's trips, as a multiple of their slack
 	credit      float64 // wake-ups
 	creditedAt  time.Duration
@@ -77,22 +84,17 @@ func (w *wakeRate) limitedWithin(now, d time.Duration) bool {
 	return w.limitedAt != 0 && now-w.limitedAt < d
 }
 
-// takes returns how long so many wake-ups take to leave.
-func (w *wakeRate) takes(count int) time.Duration {
-	return time.Duration(float64(count) / w.perSecond * float64(time.Second))
-}
-
 // review changes the rate, if that is due.
 func (w *wakeRate) review(now time.Duration) {
 	if now < w.reviewAt {
 		return
 	}
-	wasLate := w.lateness > 1
+	wasLate, jitter := w.lateness > 1, max(w.barriers.jitter, w.permits.jitter)
 	if !wasLate {
 		w.onTimeAt = now
 	}
 	blameless := !w.limited || now-w.onTimeAt > drainTime
-	w.lateness = max(w.barriers.review(now, blameless), w.permits.review(now, blameless))
+	w.lateness = max(w.barriers.review(now, blameless, jitter), w.permits.review(now, blameless, jitter))
 	if now < w.fullUntil {
 		w.lateness = max(w.lateness, fullLateness)
 	}
@@ -102,11 +104,16 @@ func (w *wakeRate) review(now time.Duration) {
 	case w.lateness <= 1:
 		if w.growth = min(w.growth+growthStep, mostGrowth); w.lateness > promptShare {
 			w.growth = min(w.growth, waryGrowth)
+		} else if w.perSecond < w.safe {
+			w.growth = mostGrowth
 		} else if w.cutAt != 0 && now-w.cutAt < limitKnown {
 			w.growth = min(w.growth, laterGrowth)
 		}
 		w.perSecond = min(w.perSecond+min(w.perSecond*w.growth, mostRise), w.most)
 	case wasLate && now-w.cutAt >= echoReviews*rateReview:
+		if w.cutAt < w.onTimeAt {
+			w.safe = min(w.perSecond, w.past[0]) * safeShare
+		}
 		w.perSecond, w.growth, w.cutAt = max(w.least(), min(w.perSecond, w.past[0])*rateCut), 0, now
 	}
 	copy(w.past[:], w.past[1:])
@@ -118,7 +125,10 @@ func (c *Core) InterfaceFull(now time.Duration) { c.wakeRate.fullUntil = now + r
 
 // trips times one kind of request to the primary, of which one is under way at a time.
 type trips struct {
-	usual    time.Duration // 0 until one has ended
+	// usual is their mean while wake-ups are blameless, and jitter their mean distance from that. recent is a quicker mean of all.
+	usual, jitter, recent time.Duration
+	reviews               int // that have had a trip, up to usualReviews
+
 	underWay bool
 	began    time.Duration
 	sum      time.Duration // of those that have ended since the last review
@@ -131,21 +141,32 @@ func (t *trips) end(now time.Duration) {
 	t.underWay, t.sum, t.count = false, t.sum+now-t.began, t.count+1
 }
 
-// review returns the lateness of the trips since the last one. If wake-ups are blameless, it gets used to
-// longer ones, as after the primary has moved to another site.
-func (t *trips) review(now time.Duration, blameless bool) (lateness float64) {
-	took := t.sum / time.Duration(max(1, t.count))
-	switch {
-	case t.count == 0:
-	case t.usual == 0:
-		t.usual = took
-	case took < t.usual:
-		t.usual = (t.usual + took) / 2
-	case blameless:
-		t.usual += (took - t.usual) / 8
+// review returns the lateness of the trips since the last one.
+func (t *trips) review(now time.Duration, blameless bool, jitter time.Duration) (lateness float64) {
+	took, slack := t.sum/time.Duration(max(1, t.count)), max(tripSlack, t.usual/2)+min(jitterParts*jitter, t.usual)
+	if t.count > 0 {
+		t.learn(took, slack, blameless)
 	}
 	if t.sum, t.count = 0, 0; t.underWay && t.usual != 0 {
 		took = max(took, now-t.began)
 	}
-	return float64(took-t.usual) / float64(max(tripSlack, t.usual/2))
+	return float64(took-t.usual) / float64(slack)
+}
+
+// learn gets used to shorter trips. If wake-ups are blameless it gets used to longer ones too, as after the primary has moved to another site.
+// Permits may first be asked for in a broadcast, so the first few count if they are quick enough.
+func (t *trips) learn(took, slack time.Duration, blameless bool) {
+	if t.usual == 0 {
+		t.usual = took
+	}
+	first := t.reviews < usualReviews
+	t.reviews = min(t.reviews+1, usualReviews)
+	t.recent += (took - t.recent) / time.Duration(min(t.reviews, usualReviews/2))
+	switch off := took - t.usual; {
+	case blameless || first && off < slack/4:
+		t.usual += min(off, 2*slack) / time.Duration(t.reviews)
+		t.jitter += (min(off.Abs(), slack) - t.jitter) / (2 * usualReviews)
+	case t.recent < t.usual:
+		t.usual += (t.recent - t.usual) / usualReviews
+	}
 }
