@@ -58,7 +58,7 @@ func (w *world) take() (batches []wire.Batch) {
 			frames = rest
 			continue
 		}
-		if err == nil && frame.Type() == wire.TypePathTest {
+		if err == nil && (frame.Type() == wire.TypePathTest || frame.Type() == wire.TypeTurn) {
 			frames = rest
 			continue
 		}

@@ -31,12 +31,14 @@ type Request struct {
 	copy   copyRequest
 	demand *wire.Demand
 	test   *wire.PathTest
+	turn   bool
 }
 
 // Parse checks a frame, which r then aliases. It needs no Node, so a host can
 // call it beside one.
 func (r *Request) Parse(frame wire.Frame) (err error) {
 	r.demand, r.test, r.batch = nil, nil, wire.Batch{} // the last batch aliases a buffer that may have been reused
+	r.turn = frame.Type() == wire.TypeTurn
 	err = r.read.Parse(frame)
 	if r.read.Reads() {
 		return err
@@ -53,6 +55,8 @@ func (r *Request) Parse(frame wire.Frame) (err error) {
 	case wire.TypeDemand:
 		r.demand = new(wire.Demand)
 		return r.demand.Decode(frame.Body())
+	case wire.TypeTurn:
+		return new(wire.Turn).Decode(frame.Body())
 	case wire.TypePathTest:
 		r.test = new(wire.PathTest)
 		return r.test.Decode(frame.Body())
@@ -93,6 +97,11 @@ func (n *Node) Receive(from *Edge, r *Request) error {
 		return nil
 	}
 	b, t := &r.batch, n.term
+	if t != nil && r.turn {
+		t.gathering.take(n.host.Now(), from)
+		n.propose()
+		return nil
+	}
 	if t == nil || vsr.View(b.View) != t.view {
 		return nil // the edge sends it again when it hears of the next view
 	}

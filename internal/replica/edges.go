@@ -43,6 +43,7 @@ type Edge struct {
 	share       *grant.Share // nil until its first batch of a term
 	granted     wire.Grant   // as it was last told
 	demand      demand
+	turn        turn
 	reads       fetches.Link
 	copies      linkCopies
 }
@@ -230,6 +231,7 @@ func (n *Node) answer(e *Edge, frame []byte) {
 		e.shed = slices.Delete(e.shed, shed, shed+1)
 	}
 	n.sendGrant(e)
+	e.tellEarly()
 	e.send(frame)
 }
 

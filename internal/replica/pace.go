@@ -24,12 +24,21 @@ func (p *proposal) hasRoom(s *sender, paceBytes, entryBytes int) bool {
 // ripe reports whether the first proposal has waited enough for more commands. An entry costs each
 // replica packets and a sync, however small it is, so a busy primary keeps to the pace that it gives the edges.
 // Where commits are quick that would be much of a write's wait, so it never waits for over half of one.
-// A pause comes beside that, and ends at the first event or tick after its time.
+// A pause comes beside that, and ends at the first event or tick after its time. Edges that send in turns have done the waiting themselves.
 func (n *Node) ripe(now time.Duration) bool {
 	t := n.term
 	since := now - t.proposed
 	paced := n.vsr.InFlight() == 0 || since > min(t.grants.Pace(n.sharing), n.vsr.Quickest()/2)
-	return len(t.queue) > 1 || t.queue[0].ripened || paced && since >= n.pause(t.queue[0])
+	p := t.queue[0]
+	switch {
+	case len(t.queue) > 1 || p.ripened:
+		return true
+	case p.gathered != 0:
+		return paced
+	case p.patience == wire.MaxPatience && t.gathering.awaits(now):
+		return false
+	}
+	return paced && since >= n.pause(p)
 }
 
 // pause returns the least time between the last entry and that of a proposal which is not full.

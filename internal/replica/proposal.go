@@ -16,6 +16,7 @@ type proposal struct {
 	begun    time.Duration // when its first command came
 	paused   time.Duration // how much of its wait was a pause, which is no sign of a queue
 	patience time.Duration // the least of its senders'
+	gathered time.Duration // when the edges that send in turns had all added theirs, or 0
 	ripened  bool          // it has waited enough, but an empty entry had to go first
 	senders  []sender
 	parts    []broker.Part // one for each sender

@@ -19,6 +19,7 @@ type term struct {
 	view        vsr.View
 	queue       []*proposal // only the last still takes commands
 	grants      grant.Controller
+	gathering   gathering
 	queuedBytes int
 	spare       []byte
 	changes     []*change  // unfinished
@@ -88,7 +89,7 @@ func (n *Node) followView() {
 		n.term.sweep, n.term.backups = sweeping{log: &n.applied, now: n.host.Now}, backupProgress{log: &n.applied, keys: n.config.BackupKeys}
 		n.term.grants.Most, n.term.grants.Pipeline = n.config.EdgeQueueBytes/2, int(n.config.PipelineBytes)
 		for _, e := range n.edges.list {
-			e.share, e.granted, e.shed = nil, wire.Grant{}, nil
+			e.share, e.granted, e.shed, e.turn = nil, wire.Grant{}, nil, turn{}
 		}
 		if !n.applied.Configured {
 			n.term.format = n.formats.newest // a new cluster has nothing to roll back to
@@ -145,6 +146,10 @@ func (n *Node) propose() {
 		return
 	}
 	now := n.host.Now()
+	if t.gathering.endRound(now) && len(t.queue) > 0 {
+		p := t.queue[len(t.queue)-1]
+		p.gathered = cmp.Or(p.gathered, now)
+	}
 	for len(t.queue) > 0 && n.vsr.CanPropose() && n.ripe(now) {
 		p := t.queue[0]
 		if !t.stamps.mayStamp(p, now-t.delivered) {
@@ -156,7 +161,7 @@ func (n *Node) propose() {
 		}
 		t.queue, t.commanded = slices.Delete(t.queue, 0, 1), now
 		t.dequeued(p)
-		p.paused, t.joined = min(now-p.begun, n.pause(p)), len(p.senders) > 1
+		p.paused, t.joined = max(min(now-p.begun, n.pause(p)), p.gathered-p.begun), len(p.senders) > 1
 		n.seal(p, now)
 	}
 	t.sweep.watch(now, t.commanded, t.refusing)

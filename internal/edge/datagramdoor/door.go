@@ -59,12 +59,13 @@ type Door struct {
 
 // A counter is the part of a door that serves one group, by that group's clock.
 type counter struct {
-	door     *Door
-	hub      *hub.Hub
-	desk     *datagrams.Desk // guarded by the hub
-	clients  atomic.Int64    // of its core
-	leeway   atomic.Int64    // of its uplink, in nanoseconds
-	patience atomic.Int64    // likewise
+	door       *Door
+	hub        *hub.Hub
+	desk       *datagrams.Desk // guarded by the hub
+	clients    atomic.Int64    // of its core
+	leeway     atomic.Int64    // of its uplink, in nanoseconds
+	patience   atomic.Int64    // likewise
+	takesTurns atomic.Bool     // likewise
 	// generation is the number of groups after this one was last split, or 0. It is guarded by the hub.
 	generation int
 }
@@ -141,6 +142,7 @@ func (c *counter) tick(thrift edge.Thrift) {
 	defer c.hub.Unlock()
 	c.hub.Core.SetThrift(thrift)
 	c.desk.Tick(now, c.unix())
+	c.notePatience(now)
 }
 
 // HandOver implements hub.Outlet. The caller is mostly a link's reader, and later answers wait

@@ -111,6 +111,6 @@ func (c *counter) receive(now time.Duration, lists [][]*datagrams.Arrival) []*da
 	}
 	c.clients.Store(int64(core.Connections()))
 	c.leeway.Store(int64(core.Uplink.Leeway()))
-	c.patience.Store(int64(core.Uplink.Patience()))
+	c.notePatience(now)
 	return c.desk.TakeReads()
 }

@@ -164,7 +164,7 @@ func (r *reader) turn(timeout int) (behind time.Duration) {
 	if r.worked, r.behind, r.expecting = r.worked+worked, r.behind+worked, true; !drained {
 		return r.behind
 	}
-	rest := r.door.rest(gap, r.behind)
+	rest := r.door.rest(gap, r.behind, len(r.sockets) == len(r.door.sockets))
 	r.behind, r.expecting = 0, total > 0 && rest > 0
 	if r.expecting {
 		r.waiter.nap(rest)

@@ -92,8 +92,8 @@ func TestAReaderRestsOnlyWhenNobodyWouldNotice(t *testing.T) {
 		d := newDoor()
 		d.counters()[0].clients.Store(c.gateways)
 		d.counters()[0].leeway.Store(int64(100 * µs))
-		if d.counters()[0].patience.Store(int64(c.patience)); d.rest(c.gap, 0) != c.want {
-			t.Errorf("%s: it rests for %v, want %v", name, d.rest(c.gap, 0), c.want)
+		if d.counters()[0].patience.Store(int64(c.patience)); d.rest(c.gap, 0, true) != c.want {
+			t.Errorf("%s: it rests for %v, want %v", name, d.rest(c.gap, 0, true), c.want)
 		}
 	}
 }

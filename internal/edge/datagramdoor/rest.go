@@ -36,7 +36,8 @@ func (p *pace) turn(began time.Time, count int) time.Duration {
 }
 
 // rest returns how long a reader should rest that has emptied its sockets in so much time, or 0.
-func (d *Door) rest(gap, worked time.Duration) time.Duration {
+// If it is the only reader, that ends the edge's turns which are due.
+func (d *Door) rest(gap, worked time.Duration, only bool) time.Duration {
 	var gateways, leeway int64
 	patience := wire.MaxPatience
 	for _, c := range d.counters() {
@@ -44,13 +45,41 @@ func (d *Door) rest(gap, worked time.Duration) time.Duration {
 		patience = min(patience, time.Duration(c.patience.Load()))
 	}
 	if patience > 0 && minGathered*gap <= patience {
-		return max(min(patientCount*gap, patience)-worked, timerStep)
+		rest := max(min(patientCount*gap, patience)-worked, timerStep)
+		if until := d.untilTurn(only); until > 0 {
+			rest = min(max(patientCount*gap-worked, timerStep), max(until-worked, minRest))
+		}
+		return rest
 	}
 	rest := min(gatherCount*gap, maxGather, time.Duration(gateways)*gatherPerGateway, time.Duration(leeway)) - worked
 	if rest < minRest || minGathered*gap > maxGather {
 		return 0
 	}
 	return rest
+}
+
+// untilTurn tells the uplinks that the sockets are empty, and returns how soon they want more. It is 0 if none sends in turns.
+func (d *Door) untilTurn(only bool) time.Duration {
+	until, turns := wire.MaxPatience, false
+	for _, c := range d.counters() {
+		left := time.Duration(c.patience.Load())
+		if only && c.takesTurns.Load() {
+			left, turns = c.hub.Core.Uplink.Gathered(c.hub.Lock()), true
+			c.hub.Unlock()
+		}
+		until = min(until, left)
+	}
+	if !turns {
+		return 0
+	}
+	return until
+}
+
+// notePatience is called with the hub locked.
+func (c *counter) notePatience(now time.Duration) {
+	u := c.hub.Core.Uplink
+	c.patience.Store(int64(u.DoorPatience(now)))
+	c.takesTurns.Store(u.TakesTurns(now))
 }
 
 // timerStep is what Go's timers round up to in a process that is idle.

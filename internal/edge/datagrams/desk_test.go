@@ -62,12 +62,15 @@ func (b *bench) commit() {
 	for frames := b.core.Uplink.AppendOutbound(b.now, nil, 0); len(frames) > 0; {
 		frame, rest, err := wire.Split(frames, wire.MaxFrame)
 		b.must(err)
+		frames = rest
+		if frame.Type() == wire.TypeTurn {
+			continue
+		}
 		var batch wire.Batch
 		b.must(batch.Decode(frame.Body()))
 		answers, err := b.primary.Answer(nil, &batch)
 		b.must(err)
 		b.must(b.core.Uplink.Frame(b.now, 0, answers))
-		frames = rest
 	}
 }
 

@@ -123,7 +123,7 @@ func (s *batches) close() {
 // rewind has every unanswered batch sent again, in its first order and without a wait.
 func (s *batches) rewind() {
 	s.sent, s.inFlight = 0, 0
-	s.pacing.earliest, s.pacing.alarm = 0, 0
+	s.pacing.earliest, s.pacing.alarm, s.pacing.cadence.keeps = 0, 0, false
 	for _, b := range s.numbered {
 		if b != nil {
 			b.patience = 0

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -72,6 +73,7 @@ func (u *Uplink) AppendOutbound(now time.Duration, frames []byte, replica int) [
 		return frames
 	}
 	s, start, waited := &u.batches, len(frames), u.queue.waited(now)
+	interval, commands := now-u.sentAt, 0
 	if s.close(); s.sent < len(s.numbered) {
 		u.wasBusy, u.sentAt = s.inFlight > 0, now
 	}
@@ -95,6 +97,7 @@ func (u *Uplink) AppendOutbound(now time.Duration, frames []byte, replica int) [
 		}
 		frames, b.sent = append(frames, head.Seal(b.frame)...), now
 		b.sends++
+		commands += len(b.items)
 		s.inFlight++
 		u.stats.Batches++
 		u.queue.formed = false
@@ -102,12 +105,17 @@ func (u *Uplink) AppendOutbound(now time.Duration, frames []byte, replica int) [
 	if size := len(frames) - start; size > 0 && size < ampleBytes && u.paced() {
 		s.pacing.earliest = now + u.pace()
 	}
+	patient := s.pacing.patience == wire.MaxPatience && s.pacing.senders.least == wire.MaxPatience && u.cluster.format.Has(rule.Turns)
+	if commands > 0 && s.pacing.cadence.sent(now, interval, commands, len(frames)-start, u.Grant(), patient) {
+		frames = new(wire.Turn).Append(frames)
+	}
 	return u.appendDueTest(now, u.demand.appendDue(now, frames), replica)
 }
 
 // pacing decides when the link to the primary next sends.
 type pacing struct {
 	senders  senders
+	cadence  cadence
 	patience time.Duration // of the last batch that was sent
 	earliest time.Duration // by the primary's pace
 	alarm    time.Duration // when the host's rest ends, or 0
@@ -127,6 +135,9 @@ func (u *Uplink) sendAt() time.Duration {
 	}
 	if s.sent < len(s.numbered) || u.queue.stands {
 		patience = 0
+	}
+	if c := &s.pacing.cadence; c.keeps && patience == wire.MaxPatience {
+		return c.sendAt()
 	}
 	return max(s.pacing.earliest, u.sentAt+min(patience, maxHold))
 }

@@ -110,6 +110,12 @@ func (u *Uplink) Frame(now time.Duration, from int, frame wire.Frame) error {
 		if from == u.cluster.primary {
 			u.grant = m // an answer follows, which makes room if this has
 		}
+	case wire.TypeTurn:
+		var m wire.Turn
+		if err := m.Decode(frame.Body()); err != nil {
+			return err
+		}
+		u.batches.pacing.cadence.told(&m)
 	case wire.TypeCopyCount:
 		var m wire.CopyCount
 		if err := m.Decode(frame.Body()); err != nil {

@@ -197,6 +197,7 @@ const (
 	// Replication.
 
 	Fences Rule = 7 // a primary fences silent replicas, and entries' headers excuse them from cold starts
+	Turns  Rule = 7 // edges may send patient batches in turns, for which the primary waits
 
 	// Fleet commands.
 

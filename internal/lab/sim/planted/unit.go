@@ -28,6 +28,9 @@ var unitBugs = map[bug][]string{
 		"backup", "TestKeepNeverDeletesWhatAStateNeeds"),
 	{"archive: the entries above the local floor come from the store", coldLog, "local: list.Local()", "local: 1 << 62"}: unitTest(
 		"replica/coldlog", "TestWhatTheLastVolumeHas"),
+	{"turns: an early edge stays early", "internal/edge/uplink/cadence.go", "min(m.Early/2, mostShift)", "0 * m.Early"}:                       unitTest("replica", "TestBusyEdgesComeTogether"),
+	{"turns: an edge is awaited for ever", "internal/replica/gathering.go", " && now < t.at+turnPatience", ""}:                                unitTest("replica", "TestAnEdgeThatFreezesHoldsUpOthersOnce"),
+	{"turns: a writer in a hurry waits for them", "internal/replica/pace.go", "p.patience == wire.MaxPatience && t.gathering", "t.gathering"}: unitTest("replica", "TestAWriterInAHurryWaitsForNoTurn"),
 	{"growth: a plan overrules the operator", "internal/replica/limits/table.go", "if g.Fixed {\n", "if false {\n"}: {
 		"./internal/replica/broker", "-run", "TestALimitThatAnOperatorSetStaysUntilItIsFreed",
 	},
