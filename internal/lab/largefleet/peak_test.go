@@ -43,17 +43,20 @@ func BenchmarkPeak(b *testing.B) {
 	g.run(stage{share: 1, do: (*meters).appendReading})
 
 	primary := g.primary().Index
+	var all [links]peakLink
+	for i := range all {
+		all[i].dial(g)
+		all[i].reserve()
+	}
 	before, start := g.spending(primary), time.Now()
 	var running, profiling errgroup.Group
 	if *profiles != "" {
 		profiling.Go(func() error { return g.saveProfile(primary, *profiles+".primary") })
 		profiling.Go(func() error { return g.saveProfile((primary+1)%*replicas, *profiles+".backup") })
 	}
-	var all [links]peakLink
 	for i := range all {
 		l := &all[i]
 		l.meters, l.start, l.phase = g.parts[i], start, float64(i)/links
-		l.dial(g)
 		running.Go(l.run)
 	}
 	if err := running.Wait(); err != nil {
@@ -89,6 +92,11 @@ type sentBatch struct {
 	id     uint64
 	due    time.Duration
 	writes [entryCommands]struct{ meter, visit uint32 }
+}
+
+// reserve makes and touches the room for the link's commit numbers, so that growing it does not count as a wait.
+func (l *peakLink) reserve() {
+	l.commits = slices.Repeat([]wire.Commit{1}, int(float64(*rate)*peakLength.Seconds())/links+2*entryCommands)[:0]
 }
 
 func (l *peakLink) run() error {

@@ -3,7 +3,6 @@ package broker
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -15,7 +14,16 @@ import (
 // An agenda is a run of commands, decoded and with their keys filled in.
 // Making one needs no state.
 type agenda struct {
-	op     vsr.Op       // of their entry, if it was decoded ahead
+	// These are set if it is decoded ahead. The entry may never be committed, and then another has its op.
+	op       vsr.Op
+	sum      uint64
+	decoding sync.WaitGroup
+	scratch  scoutScratch
+
+	run
+}
+
+type run struct {
 	walk   apply.Walker // goes on after the run
 	steps  []apply.Step
 	writes []wire.Write // of all the steps
@@ -28,7 +36,7 @@ type agenda struct {
 }
 
 // fill replaces the run with the next one, of about so many commands and writes at most.
-func (a *agenda) fill(most int) {
+func (a *run) fill(most int) {
 	steps, writes, topics := a.steps[:0], a.writes[:0], a.topics[:0]
 	a.scouted, a.found = 0, a.found[:0]
 	for len(steps) < most && len(writes) < most {
@@ -56,7 +64,7 @@ func (a *agenda) fill(most int) {
 }
 
 // room returns how many commands and writes it has memory for.
-func (a *agenda) room() int { return cap(a.steps) + cap(a.writes) }
+func (a *run) room() int { return cap(a.steps) + cap(a.writes) }
 
 const (
 	// An entry's first maxDecoded commands, or writes, are decoded ahead. Apply decodes the rest.
@@ -76,46 +84,62 @@ func (a *agenda) recycle() {
 
 // decoded holds the agendas of entries that Apply has yet to reach.
 type decoded struct {
-	reached atomic.Uint64 // the op that Apply last began
-
 	mu      sync.Mutex
-	waiting []*agenda // by op
-	room    int       // theirs
+	reached vsr.Op    // the op that Apply last began
+	waiting []*agenda // some may still be being filled
+	room    int       // of those that have been filled
 }
 
-// DecodeAhead does the part of applying a committed entry that changes no state.
-// It is optional and has no effect but on speed: Apply never waits for it. One
-// other goroutine may call it, with entries in their order.
+// DecodeAhead does the part of applying an entry that changes no state. It is optional and has no effect but on speed.
+// Any goroutines may call it, with any entries. Apply waits for it only if it has begun on the very entry that Apply needs.
 func (b *Broker) DecodeAhead(e *vsr.Entry) {
 	d := &b.decoded
-	d.mu.Lock()
-	full := d.room >= maxDecodedRoom
-	d.mu.Unlock()
-	if full || uint64(e.Op) <= d.reached.Load() {
+	a := d.begin(e)
+	if a == nil {
 		return
 	}
-	a := spareAgendas.Get().(*agenda)
-	a.op = e.Op
+	defer a.decoding.Done()
 	a.walk.Start(e)
 	a.fill(maxDecoded)
 	b.scout(a)
 	d.mu.Lock()
-	d.waiting, d.room = append(d.waiting, a), d.room+a.room()
+	d.room += a.room()
 	d.mu.Unlock()
 }
 
-// take returns the agenda of op, or nil. It drops those that came too late.
-func (d *decoded) take(op vsr.Op) *agenda {
-	d.reached.Store(uint64(op))
+// begin returns the agenda to fill for an entry, or nil if it is too late or there is no room.
+func (d *decoded) begin(e *vsr.Entry) *agenda {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for len(d.waiting) > 0 && d.waiting[0].op <= op {
-		a := d.waiting[0]
-		d.waiting, d.room = slices.Delete(d.waiting, 0, 1), d.room-a.room()
-		if a.op == op {
-			return a
-		}
-		a.recycle()
+	if d.room >= maxDecodedRoom || e.Op <= d.reached {
+		return nil
 	}
-	return nil
+	a := spareAgendas.Get().(*agenda)
+	a.op, a.sum = e.Op, e.Sum
+	a.decoding.Add(1)
+	d.waiting = append(d.waiting, a)
+	return a
+}
+
+// take returns the agenda of an entry, or nil. It drops those of earlier entries, and of others with its op.
+func (d *decoded) take(e *vsr.Entry) (found *agenda) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.reached = e.Op
+	for {
+		i := slices.IndexFunc(d.waiting, func(a *agenda) bool { return a.op <= e.Op })
+		if i < 0 {
+			return found
+		}
+		a := d.waiting[i]
+		d.waiting = slices.Delete(d.waiting, i, i+1)
+		d.mu.Unlock()
+		a.decoding.Wait()
+		d.mu.Lock()
+		if d.room -= a.room(); found == nil && a.op == e.Op && a.sum == e.Sum {
+			found = a
+		} else {
+			a.recycle()
+		}
+	}
 }

@@ -98,7 +98,7 @@ func TestDecodedEntriesAreBoundedAndDroppedOncePassed(t *testing.T) {
 		t.Fatalf("%d of %d entries were decoded, with room for %d commands and writes", n, entries, d.room)
 	}
 	// A checkpoint takes the place of those entries.
-	if a := d.take(last.Op); a != nil || len(d.waiting) != 0 || d.room != 0 {
+	if a := d.take(&vsr.Entry{Header: vsr.Header{Op: last.Op}}); a != nil || len(d.waiting) != 0 || d.room != 0 {
 		t.Fatalf("%d entries still wait, with room %d", len(d.waiting), d.room)
 	}
 	if p.DecodeAhead(&last); len(d.waiting) != 0 {

@@ -135,6 +135,7 @@ func (b *Broker) Apply(e vsr.Entry, parts []Part) {
 	if b.err != nil || !b.admit(e.View) {
 		return
 	}
+	decoded := b.decoded.take(&e) // while the latch is open
 	b.beginScouted()
 	defer b.scouting.latch.Open()
 	b.lineage.Follow(&e)
@@ -149,7 +150,7 @@ func (b *Broker) Apply(e vsr.Entry, parts []Part) {
 	b.verdict.reset(b.entry.Commit)
 
 	all, partStart := parts, 0
-	for b.ahead.start(&e, b.decoded.take(e.Op)); b.next(); {
+	for b.ahead.start(&e, decoded); b.next(); {
 		for len(parts) > 0 && b.entry.Offset >= partStart+parts[0].Size {
 			partStart, parts = partStart+parts[0].Size, parts[1:]
 		}

@@ -18,7 +18,7 @@ const groupSize, groupWrites = 32, 128
 
 // lookahead gives out commands, and before each group of them asks for the memory that they will need.
 type lookahead struct {
-	agenda
+	run
 	group, later []apply.Step // of the agenda: those that have been prefetched, and the rest
 
 	// guesses has the likely topic, or 0, of each of the group's writes. The first is the agenda's write guessed.
@@ -38,7 +38,7 @@ func (a *lookahead) start(e *vsr.Entry, decoded *agenda) {
 		a.walk.Start(e)
 		return
 	}
-	a.agenda, *decoded, a.later = *decoded, a.agenda, decoded.steps
+	a.run, decoded.run, a.later = decoded.run, a.run, decoded.steps
 	decoded.recycle()
 }
 

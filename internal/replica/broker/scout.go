@@ -22,8 +22,10 @@ const scoutFrom = 1 << 19
 type scouting struct {
 	latch flat.Latch // guards what follows, and which receipts, tags and topics there are
 	on    bool
+}
 
-	// Scratch for findCredentials.
+// scoutScratch is for findCredentials.
+type scoutScratch struct {
 	receipts, tags [groupSize]uint64
 	refs           [groupSize]flat.Ref
 }
@@ -51,7 +53,7 @@ func (b *Broker) scout(a *agenda) {
 		}
 		on := s.on
 		if on {
-			s.findCredentials(b.table, b.tags, group)
+			a.scratch.findCredentials(b.table, b.tags, group)
 			last := &group[len(group)-1]
 			a.found = scoutTopics(b.topicLog.Prefetcher(), a.found, group, a.topics[len(a.found):last.FirstTopic+len(last.Submit.Writes)])
 			a.scouted += len(group)
@@ -62,7 +64,7 @@ func (b *Broker) scout(a *agenda) {
 	}
 }
 
-func (c *scouting) findCredentials(clients *session.Table, writers *tags.Table, group []apply.Step) {
+func (c *scoutScratch) findCredentials(clients *session.Table, writers *tags.Table, group []apply.Step) {
 	var registering, tagging [groupSize]*apply.Step
 	receipts, tags, refs := &c.receipts, &c.tags, &c.refs
 	r, t := 0, 0

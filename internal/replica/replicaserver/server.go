@@ -293,6 +293,8 @@ func (s *server) startWork(ctx context.Context, timings *prometheus.HistogramVec
 	for i, lane := range s.lanes {
 		s.running.Go(func() { lane.run(ctx, s.enter, timings.WithLabelValues(laneNames[i])) })
 	}
+	// Decoding an entry takes about as long as applying it, and needs no order.
+	s.running.Go(func() { s.lanes[vsr.LaneDecode].run(ctx, s.enter, timings.WithLabelValues(laneNames[vsr.LaneDecode])) })
 	for range poolWorkers {
 		s.running.Go(func() { s.pool.run(ctx, s.enter) })
 	}

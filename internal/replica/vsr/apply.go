@@ -133,7 +133,7 @@ func (r *Replica) applyEntries(entries []Entry, tags []any) {
 		r.saver.owed += int64(e.Size())
 		r.saver.numbers += int64(e.Numbers)
 	}
-	r.decodeAhead(entries)
+	r.decodeWaiting(entries)
 	a.countJobs(1, r.now)
 	a.rested = false
 	var marks []mark
@@ -159,18 +159,33 @@ func (r *Replica) applyEntries(entries []Entry, tags []any) {
 	}, nil)
 }
 
-// decodeAhead uses the time for which entries will wait for the ones before them.
-// An entry that can be applied at once never waits for another goroutine.
-func (r *Replica) decodeAhead(entries []Entry) {
-	a, size := &r.applier, 0
-	if a.jobs == 0 && len(entries) > 0 {
+// decodeProposed uses the time in which a proposal is replicated. One that is far from being applied is left to decodeWaiting.
+func (r *Replica) decodeProposed(e Entry) {
+	if a := &r.applier; r.log.holds(a.finished+1) && r.log.bytesAfter(a.finished) <= maxApplyJobs*int64(r.cfg.ChunkBytes)/2 && r.decodeAhead([]Entry{e}) {
+		r.log.at(e.Op).decoded = true
+	}
+}
+
+// decodeWaiting uses the time for which entries will wait for the ones before them.
+// An entry that can be applied at once never waits for another goroutine to wake.
+func (r *Replica) decodeWaiting(entries []Entry) {
+	if r.applier.jobs == 0 && len(entries) > 0 {
 		entries = entries[1:]
 	}
+	for len(entries) > 0 && r.log.holds(entries[0].Op) && r.log.at(entries[0].Op).decoded {
+		entries = entries[1:]
+	}
+	r.decodeAhead(entries)
+}
+
+// decodeAhead reports whether the entries are worth a job, and have got one.
+func (r *Replica) decodeAhead(entries []Entry) bool {
+	a, size := &r.applier, 0
 	for i := range entries {
 		size += entries[i].Size()
 	}
 	if size <= r.cfg.ChunkBytes/decodedShare || a.decoding == maxApplyJobs {
-		return
+		return false
 	}
 	a.decoding++
 	r.run(LaneDecode, "decode", func() error {
@@ -179,4 +194,5 @@ func (r *Replica) decodeAhead(entries []Entry) {
 		}
 		return nil
 	}, func() { a.decoding-- }, nil)
+	return true
 }

@@ -158,6 +158,7 @@ func (r *Replica) propose(kind Kind, buf []byte, numbers int, tag any) {
 	}
 	s.proposed, s.grace = r.now, r.Grace()
 	r.spread(s)
+	r.decodeProposed(s.Entry)
 }
 
 // onAck counts only the run that the log admits: an earlier run's disk may be gone.

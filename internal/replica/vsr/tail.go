@@ -26,6 +26,7 @@ type slot struct {
 
 	// What the primary did with an entry of its own.
 	proposed, grace time.Duration
+	decoded         bool // it was given to LaneDecode
 }
 
 func (t *tail) holds(op Op) bool { return op > t.base.Op && op <= t.head().Op }
