@@ -92,6 +92,9 @@ type Lookups struct {
 // Add adds a key.
 func (of *Lookups) Add(k *Key) { of.hashes = append(of.hashes, Hash(k)) }
 
+// Len returns how many keys it has.
+func (of *Lookups) Len() int { return len(of.hashes) + len(of.refs) }
+
 // AddLikely adds a key that will be looked for with FindLikely.
 func (of *Lookups) AddLikely(k *Key, likely Ref) {
 	if likely == 0 {

@@ -193,6 +193,7 @@ const (
 
 	OneOffWritesPass Rule = 7 // a registration with one write that nothing follows takes no other session's slot
 	TablesInPlace    Rule = 7 // receipts and tags are kept in order of use only while their tables are nearly full
+	TagsLagInDigest  Rule = 7 // an entry's changes to the tags reach the digest at the end of the next entry
 
 	// Replication.
 

@@ -28,7 +28,7 @@ type Step struct {
 	Offset     int         // where it starts in the body
 	FirstTopic int         // where its writes start in their agenda
 
-	ReceiptHint, TagHint flat.Ref // where its credential's probably are, or 0: see broker/scout.go
+	ReceiptHint flat.Ref // where its credential's receipts probably are, or 0: see broker/scout.go
 }
 
 // Start begins at an entry's first command.

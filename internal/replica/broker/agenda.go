@@ -46,7 +46,7 @@ func (a *run) fill(most int) {
 		if !a.walk.Read(s) {
 			break
 		}
-		s.ReceiptHint, s.TagHint = 0, 0
+		s.ReceiptHint = 0
 		flat.FetchBytes(a.walk.Rest())
 		s.Command.FillKey()
 		_, chosen := wire.ChosenGroup(s.Command.Name)

@@ -173,6 +173,7 @@ func (b *Broker) Apply(e vsr.Entry, parts []Part) {
 	b.reviewFates(elapsed, empty)
 	b.topicLog.Retain(e.Size(), empty)
 	b.followFloor()
+	b.tags.EndEntry()
 	b.entry.Fold(uint64(b.entry.Commit+wire.Commit(b.entry.Time)), uint64(b.Floor()))
 
 	b.mu.Lock()

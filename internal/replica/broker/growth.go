@@ -62,18 +62,20 @@ func (b *Broker) growthCommand() error {
 	case first:
 		err = b.limits.SetFirst(b.table, values.Limits(), g)
 	default:
-		err = b.limits.Grow(b.table, g.Others, b.Gauges())
+		err = b.limits.Grow(b.table, g.Others, gaugesOf(b, b.tags.Len()))
 	}
 	return err
 }
 
-// Gauges says how full the tables are, in a few nanoseconds.
-func (b *Broker) Gauges() capacity.Gauges {
+// Gauges says how full the tables are, in a few nanoseconds. The count of tags may be an entry behind.
+func (b *Broker) Gauges() capacity.Gauges { return gaugesOf(b, b.tags.RecentLen()) }
+
+func gaugesOf(b *Broker, tags int) capacity.Gauges {
 	counts := b.topicLog.Counts()
 	gauges := capacity.Gauges{
 		capacity.Receipts:  b.limits.Gauge(capacity.Receipts, b.table.Remembered()),
 		capacity.Topics:    b.limits.Gauge(capacity.Topics, counts.Topics),
-		capacity.Tags:      b.limits.Gauge(capacity.Tags, b.tags.Len()),
+		capacity.Tags:      b.limits.Gauge(capacity.Tags, tags),
 		capacity.Positions: b.limits.Gauge(capacity.Positions, counts.Positions),
 		capacity.Holds:     b.limits.Gauge(capacity.Holds, counts.Holds),
 	}

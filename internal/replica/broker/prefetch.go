@@ -85,6 +85,7 @@ func (b *Broker) topicOfWrite(i int) flat.Ref {
 // prefetchGroup takes the next group from the agenda.
 func (b *Broker) prefetchGroup() {
 	a, table, steps, writes := &b.ahead, tablehook.Of(b.table), 0, 0
+	queuesTags := b.tags.Queues()
 	for ; steps < min(groupSize, len(a.later)) && writes < groupWrites; steps++ {
 		s := &a.later[steps]
 		key := &s.Command.Key
@@ -105,8 +106,8 @@ func (b *Broker) prefetchGroup() {
 		if !s.Ordinary || b.splits.Map != nil || s.Submit.Session == 0 && s.Submit.Tenure != wire.Yield {
 			flat.FetchBytes(s.Command.Name)
 		}
-		if len(s.Submit.Writes) > 0 {
-			a.tags.AddLikely(key, s.TagHint)
+		if s.WellFormed && s.Submit.AsksTag || len(s.Submit.Writes) > 0 && !queuesTags {
+			a.tags.Add(key)
 		}
 	}
 	a.clients = table

@@ -6,13 +6,12 @@ import (
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/base/tablehook"
 	"corvale.example/harrowgate/internal/replica/apply"
-	"corvale.example/harrowgate/internal/replica/tags"
 	"corvale.example/harrowgate/internal/replica/topiclog"
 	"corvale.example/harrowgate/session"
 )
 
 // With millions of gateways, half of applying a write is waiting for memory, and one core can wait for only a few addresses
-// at a time. So the goroutine that decodes an entry ahead also scouts it: it finds each credential's receipt and tag, and each
+// at a time. So the goroutine that decodes an entry ahead also scouts it: it finds each credential's receipt, and each
 // write's topic. Those are only hints. Apply checks them, and decides everything in the log's order as it does without them.
 
 // scoutFrom is how many receipts and topics there must be for scouting to pay. Fewer fit the processor's caches.
@@ -20,21 +19,20 @@ const scoutFrom = 1 << 19
 
 // scouting is what Apply shares with the goroutine that scouts.
 type scouting struct {
-	latch flat.Latch // guards what follows, and which receipts, tags and topics there are
+	latch flat.Latch // guards what follows, and which receipts and topics there are
 	on    bool
 }
 
-// scoutScratch is for findCredentials.
+// scoutScratch is for findReceipts.
 type scoutScratch struct {
-	receipts, tags [groupSize]uint64
-	refs           [groupSize]flat.Ref
+	hashes [groupSize]uint64
+	refs   [groupSize]flat.Ref
 }
 
 // beginScouted is called before each entry. Its tables may be new, and may have become large.
 func (b *Broker) beginScouted() {
 	s := &b.scouting
 	tablehook.Of(b.table).SetLatch(&s.latch)
-	b.tags.SetLatch(&s.latch)
 	if !s.on && b.table.Remembered()+b.topicLog.TopicCount() >= scoutFrom {
 		s.latch.Close()
 		s.on = true
@@ -53,7 +51,7 @@ func (b *Broker) scout(a *agenda) {
 		}
 		on := s.on
 		if on {
-			a.scratch.findCredentials(b.table, b.tags, group)
+			a.scratch.findReceipts(b.table, group)
 			last := &group[len(group)-1]
 			a.found = scoutTopics(b.topicLog.Prefetcher(), a.found, group, a.topics[len(a.found):last.FirstTopic+len(last.Submit.Writes)])
 			a.scouted += len(group)
@@ -64,27 +62,17 @@ func (b *Broker) scout(a *agenda) {
 	}
 }
 
-func (c *scoutScratch) findCredentials(clients *session.Table, writers *tags.Table, group []apply.Step) {
-	var registering, tagging [groupSize]*apply.Step
-	receipts, tags, refs := &c.receipts, &c.tags, &c.refs
-	r, t := 0, 0
+func (c *scoutScratch) findReceipts(clients *session.Table, group []apply.Step) {
+	var registering [groupSize]*apply.Step
+	n := 0
 	for i := range group {
-		s := &group[i]
-		hash := flat.Hash(&s.Command.Key)
-		if s.WellFormed && s.Submit.Session == 0 {
-			registering[r], receipts[r], r = s, hash, r+1
-		}
-		if len(s.Submit.Writes) > 0 {
-			tagging[t], tags[t], t = s, hash, t+1
+		if s := &group[i]; s.WellFormed && s.Submit.Session == 0 {
+			registering[n], c.hashes[n], n = s, flat.Hash(&s.Command.Key), n+1
 		}
 	}
-	tablehook.Of(clients).ScoutReceipts(refs[:], receipts[:r])
-	for i, ref := range refs[:r] {
+	tablehook.Of(clients).ScoutReceipts(c.refs[:], c.hashes[:n])
+	for i, ref := range c.refs[:n] {
 		registering[i].ReceiptHint = ref
-	}
-	writers.Scout(refs[:], tags[:t])
-	for i, ref := range refs[:t] {
-		tagging[i].TagHint = ref
 	}
 }
 

@@ -68,7 +68,7 @@ func (b *Broker) Stats() Stats {
 	table.Counts.Applied += b.mqtt.Records()
 	return Stats{
 		Format: b.entry.Format, Op: b.entry.Op, Commit: b.entry.Commit, Time: b.entry.Time, Digest: b.Digest(), Limits: b.limits.Current(),
-		Full: b.table.Frozen(), Table: table, Tables: b.Gauges(), FewMakeManyTopics: topics.FewMakeManyTopics, MQTTSessions: b.mqtt.Len(),
+		Full: b.table.Frozen(), Table: table, Tables: gaugesOf(b, b.tags.Len()), FewMakeManyTopics: topics.FewMakeManyTopics, MQTTSessions: b.mqtt.Len(),
 		Topics: counts.Topics, Consumers: counts.Positions, Revocations: b.revocations.Len(), Register: topics.Register,
 		Floor: b.Floor(), RetainedBytes: int64(b.topicLog.RetainedBytes()), RetainedAge: topics.RetainedAge, Pin: topics.Pin,
 		KeptRecords: topics.KeptRecords, KeptBytes: topics.KeptBytes,

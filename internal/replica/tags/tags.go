@@ -30,6 +30,9 @@ type Table struct {
 	began     wire.Commit // the last commit number of format 1, in which edges dropped tags
 	// unlisted is the last second in which a credential that has no date here can have stored a record, or 0.
 	unlisted uint32
+
+	notes   notes
+	entered flat.Ref // the credential of the last note that was not queued
 }
 
 // NewTable returns an empty one.
@@ -59,46 +62,76 @@ const tagEraBits = 28
 
 // NoteWrite notes a record of the running command's credential. Its tag may be 0.
 func (t *Table) NoteWrite(s Sessions, tag uint64, at wire.Commit) {
-	key, early := &t.entry.Command.Key, !t.entry.Format.Has(rule.DatedWriters)
+	early := !t.entry.Format.Has(rule.DatedWriters)
 	if early && tag == 0 {
 		return
 	}
-	ref := t.last.FindLikely(key, t.entry.TagHint)
-	if ref == 0 {
-		if ref = t.addWriter(key, tag); ref == 0 {
-			return
-		}
+	queues := t.Queues()
+	if !queues {
+		t.settle()
 	}
-	if t.entry.TagHint != ref { // a needless store would have to take the line from the core that decoded it
-		t.entry.TagHint = ref // for the command's other writes
-	}
-	w := t.last.Edit(ref)
-	if !early {
-		if w.stored == 0 {
-			w.runs = t.firstRuns(s, key, w.tag)
-		}
-		if tag != 0 {
-			w.runs.Add(w.tag, tag)
-		} else if t.entry.Submit.MQTT != nil {
-			w.runs.Blur() // an MQTT message's tag is not its record's, but an operator may ask for it
-		}
-		w.stored = t.clock.Second()
-		head, rest := w.runs.Words()
-		t.entry.Digest ^= head<<32 ^ rest ^ uint64(w.stored) // the record's own fold mixes it
-	}
-	if tag != 0 || w.tag == 0 {
-		if early || w.commit>>tagEraBits != at>>tagEraBits && t.keepsOrder() {
-			t.last.Use(ref)
-		}
-		w.tag, w.commit = tag, at
+	t.notes.queued = append(t.notes.queued, note{})
+	n := &t.notes.queued[len(t.notes.queued)-1]
+	n.key, n.tag, n.commit, n.second, n.mqtt = t.entry.Command.Key, tag, at, t.clock.Second(), t.entry.Submit.MQTT != nil
+	if !queues {
+		t.notes.queued = t.notes.queued[:0]
+		t.enter(s, n, early)
 	}
 }
 
-// keepsOrder reports whether a writer moves to the back. From format 7 on that waits until the table is seven eighths full,
+// enter enters any note in a table that is settled.
+func (t *Table) enter(s Sessions, n *note, early bool) {
+	if t.entered = t.last.FindLikely(&n.key, t.entered); t.entered == 0 {
+		if t.entered = t.addWriter(&n.key, n.tag); t.entered == 0 {
+			return
+		}
+		t.notes.count = t.last.Len()
+	}
+	w := t.last.Edit(t.entered)
+	if !early {
+		if w.stored == 0 {
+			w.runs = t.firstRuns(s, &n.key, w.tag)
+		}
+		if word := w.date(n); t.entry.Format.Has(rule.TagsLagInDigest) {
+			t.notes.digest ^= flat.Mix(word, uint64(n.commit))
+		} else {
+			t.entry.Digest ^= word // the record's own fold mixes it
+		}
+	}
+	if era := w.commit >> tagEraBits; w.keep(n) && (early || era != n.commit>>tagEraBits && t.keepsOrder()) {
+		t.last.Use(t.entered)
+	}
+}
+
+// date gives w the note's date, adds its tag to the runs, and returns a word for the digest.
+func (w *writer) date(n *note) uint64 {
+	if n.tag != 0 {
+		w.runs.Add(w.tag, n.tag)
+	} else if n.mqtt {
+		w.runs.Blur() // an MQTT message's tag is not its record's, but an operator may ask for it
+	}
+	w.stored = n.second
+	head, rest := w.runs.Words()
+	return head<<32 ^ rest ^ uint64(w.stored)
+}
+
+// keep makes the note's record the latest, unless that would lose a tag, and reports whether it has.
+func (w *writer) keep(n *note) bool {
+	if n.tag != 0 || w.tag == 0 {
+		w.tag, w.commit = n.tag, n.commit
+		return true
+	}
+	return false
+}
+
+// keepsOrder reports whether a writer moves to the back. From format 7 on that waits until the table is crowded,
 // so that until then a checkpoint reads it in the order of memory.
 func (t *Table) keepsOrder() bool {
-	return !t.entry.Format.Has(rule.TablesInPlace) || 8*(t.last.Len()+1) > 7*t.limits.Of(capacity.Tags)
+	return !t.entry.Format.Has(rule.TablesInPlace) || t.crowdedBy(t.last.Len())
 }
+
+// crowdedBy reports whether so many credentials take seven eighths of the table's limit.
+func (t *Table) crowdedBy(count int) bool { return 8*(count+1) > 7*t.limits.Of(capacity.Tags) }
 
 // addWriter adds a credential. At the limit, one with a tag displaces the oldest, and another is left out.
 func (t *Table) addWriter(key *wire.Key, tag uint64) flat.Ref {
@@ -116,11 +149,18 @@ func (t *Table) addWriter(key *wire.Key, tag uint64) flat.Ref {
 }
 
 // firstRuns returns the tags of a credential that has no date here, given its last tag or 0.
-func (t *Table) firstRuns(s Sessions, key *wire.Key, tag uint64) (runs tagruns.Set) {
+func (t *Table) firstRuns(s Sessions, key *wire.Key, tag uint64) tagruns.Set {
+	runs := runsOf(tag)
+	if t.unlisted != 0 && (t.Last(s, key).Forgotten || s.RemembersMQTT(*key)) {
+		runs.Blur()
+	}
+	return runs
+}
+
+// runsOf is firstRuns while no credential is unlisted.
+func runsOf(tag uint64) (runs tagruns.Set) {
 	if tag != 0 {
 		runs.Add(0, tag)
-	}
-	if tag != 0 || t.unlisted != 0 && (t.Last(s, key).Forgotten || s.RemembersMQTT(*key)) {
 		runs.Blur()
 	}
 	return runs
@@ -136,6 +176,7 @@ func (t *Table) BeginDating() {
 // Last returns a credential's latest tag. It never says "none" where a tag may have been lost, since a gateway that
 // is told so sends everything again.
 func (t *Table) Last(s Sessions, key *wire.Key) wire.LastTag {
+	t.settle()
 	if ref := t.last.Find(key); ref != 0 && t.last.At(ref).tag != 0 {
 		return wire.LastTag{Tag: t.last.At(ref).tag, Commit: t.last.At(ref).commit}
 	}
@@ -153,12 +194,13 @@ func wroteBy(r session.Record, last session.ID) bool {
 //	| forgotten | began | (key 16 | tag | commit)..., oldest first |
 //
 // From format 5 on, each commit is followed by | stored | the two words of the runs |, and the list by | unlisted |.
-// The commits are then one series, and the dates another.
+// The commits are then one series, and the dates another. From format 7 on it ends with | the digest of the last entry's notes 8 |.
 var Section = checkpoint.Section[*Table]{
 	Name: "tags", Share: 2,
 	Capture: func(t *Table) checkpoint.Image {
-		view, forgotten, began, unlisted := t.last.Freeze(), t.forgotten, t.began, t.unlisted
-		dated := t.entry.Format.Has(rule.DatedWriters)
+		t.settle()
+		view, forgotten, began, unlisted, digest := t.last.Freeze(), t.forgotten, t.began, t.unlisted, t.notes.lastDigest
+		dated, lags := t.entry.Format.Has(rule.DatedWriters), t.entry.Format.Has(rule.TagsLagInDigest)
 		commits, seconds := checkpoint.Series{Steps: dated}, checkpoint.Series{Steps: true}
 		return checkpoint.Image{Release: view.Release, Write: func(e *flat.Encoder) {
 			e.Bool(forgotten)
@@ -174,6 +216,9 @@ var Section = checkpoint.Section[*Table]{
 			}
 			if dated {
 				e.Uint(uint64(unlisted))
+			}
+			if lags {
+				e.Word(digest)
 			}
 		}}
 	},
@@ -191,6 +236,10 @@ var Section = checkpoint.Section[*Table]{
 		if dated {
 			t.unlisted = uint32(d.AtMost("a date", math.MaxUint32))
 		}
+		if t.entry.Format.Has(rule.TagsLagInDigest) {
+			t.notes.lastDigest = d.Word()
+		}
+		t.notes.count = t.last.Len()
 		if ref := t.last.Loaded(); ref != 0 {
 			d.Fail("credential %x has two last tags", t.last.Key(ref))
 		}
@@ -199,6 +248,7 @@ var Section = checkpoint.Section[*Table]{
 
 // Has answers whether a credential has stored a tag. wentBack says that the log may have lost records.
 func (t *Table) Has(s Sessions, key *wire.Key, tag uint64, wentBack bool) *question.TagAnswer {
+	t.settle()
 	var w writer
 	if ref := t.last.Find(key); ref != 0 {
 		w = *t.last.At(ref)
@@ -226,10 +276,17 @@ func (t *Table) Has(s Sessions, key *wire.Key, tag uint64, wentBack bool) *quest
 func (t *Table) BeginKeeping() { t.began = t.entry.Commit }
 
 // Len returns how many credentials it has.
-func (t *Table) Len() int { return t.last.Len() }
+func (t *Table) Len() int {
+	t.settle()
+	return t.last.Len()
+}
+
+// RecentLen is Len, but never waits, and may lack the last entry's newcomers. Nothing replicated may depend on it.
+func (t *Table) RecentLen() int { return t.notes.count }
 
 // LastStored returns the date of a credential's last record, in Unix seconds, or 0 if it has none here.
 func (t *Table) LastStored(key *wire.Key) uint32 {
+	t.settle()
 	if ref := t.last.Find(key); ref != 0 {
 		return t.last.At(ref).stored
 	}
@@ -241,20 +298,19 @@ func (t *Table) Unlisted() uint32 { return t.unlisted }
 
 // Sift looks at about n credentials, and removes those that have left. It reports whether the sieve has been through all.
 func (t *Table) Sift(sieve *flat.Sieve, n int, hasLeft func(key *wire.Key, used uint64) bool) (done bool) {
+	t.settle()
+	defer t.settle()
 	return flat.Sift(sieve, &t.last, n, func(r flat.Ref) bool { return hasLeft(t.last.KeyAt(r), uint64(t.last.At(r).commit)) }, t.last.Remove)
 }
 
-// Prefetch asks for the memory of some credentials, whose writes are about to be noted.
+// Prefetch asks for the memory of some credentials that are about to be asked after, or whose notes will not be queued.
 func (t *Table) Prefetch(keys *flat.Lookups) {
-	if t.entry.Format.Has(rule.DatedWriters) {
+	if keys.Len() == 0 {
+		return
+	}
+	if t.await(); t.entry.Format.Has(rule.DatedWriters) {
 		t.last.PrefetchInPlace(keys)
 	} else {
 		t.last.Prefetch(keys)
 	}
 }
-
-// SetLatch has the table close a latch before it adds or removes a credential.
-func (t *Table) SetLatch(latch *flat.Latch) { t.last.Latch = latch }
-
-// Scout finds apply.Step.TagHint for the credentials with some hashes. Another goroutine may call it inside the latch.
-func (t *Table) Scout(hints []flat.Ref, hashes []uint64) { t.last.Scout(hints, hashes) }

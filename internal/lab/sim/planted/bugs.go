@@ -264,7 +264,7 @@ var bugs = append(clockBugs, []bug{
 	},
 	{
 		"the last tag is that of a credential's first record", "internal/replica/tags/tags.go",
-		"if tag != 0 || w.tag == 0 {", "if w.tag == 0 {",
+		"if n.tag != 0 || w.tag == 0 {", "if w.tag == 0 {",
 	},
 	{
 		"the last tag is that of a refused write", "internal/replica/broker/submit.go",
