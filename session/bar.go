@@ -15,22 +15,24 @@ func (v *voucher) isBar() bool { return v.last&barBit != 0 }
 
 func barOf(nonce *Nonce) ID { return ID(flat.Hash(nonce)) | barBit }
 
-func (t *Table) isBarred(r *Registration) bool { return t.mayHaveBars && t.findBar(r) != 0 }
+func (t *Table) isBarred(r *Registration) bool {
+	return t.mayHaveBars && t.findBar(&r.Credential, &r.Nonce) != 0
+}
 
-func (t *Table) findBar(r *Registration) flat.Ref {
-	return t.spilled.find(&r.Credential, func(v *voucher) bool { return v.last == barOf(&r.Nonce) })
+func (t *Table) findBar(credential *Key, nonce *Nonce) flat.Ref {
+	return t.spilled.find(credential, func(v *voucher) bool { return v.last == barOf(nonce) })
 }
 
 // bar reports whether the nonce of a registration that is SinceAhead is barred, after barring it if there is room.
 // Each copy renews the term, since the client may hear only the answer to the last.
 func (t *Table) bar(r *Registration) bool {
 	var v *voucher
-	if ref := t.findBar(r); ref != 0 {
+	if ref := t.findBar(&r.Credential, &r.Nonce); ref != 0 {
 		v = &t.spilled.Edit(ref).voucher
 	} else if v = t.placeBar(r); v == nil {
 		return false
 	}
-	v.end = max(v.end, t.endOfTerm(r))
+	v.end = max(v.end, t.endOfTerm(r.Voucher))
 	t.fold(uint64(v.last)+uint64(t.vouchers), uint64(v.end))
 	return true
 }

@@ -292,7 +292,8 @@ func (m *model) place(at session.Commit, r session.Registration) (_ session.Admi
 		return lease, victim
 	case m.live[r.Credential] != nil || len(m.live) < m.limits.Slots:
 		return session.Admission{Decision: session.Opened, Yielded: true}, nil
-	case m.lean && r.Tenure == session.Yield && r.First == 1 && r.Requests == 1 && (r.Window == 1 || m.guessesOneOff(at, m.credential(r.Credential))):
+	case m.lean && r.Tenure == session.Yield && r.First == 1 && r.Requests >= 1 && r.Requests <= min(3, r.Window) &&
+		(r.Window == 1 || m.guessesOneOff(at, m.credential(r.Credential), r.Requests)):
 		return session.Admission{Decision: session.Passing}, nil
 	case len(m.live) == m.limits.Slots && m.victim() != nil:
 		return session.Admission{Decision: session.Opened, Yielded: true}, m.victim()
@@ -303,15 +304,15 @@ func (m *model) place(at session.Commit, r session.Registration) (_ session.Admi
 	}
 }
 
-// guessesOneOff wants a last session of one request that followed a pause, and a pause since that no slot would be worth.
-func (m *model) guessesOneOff(at session.Commit, c *modelCredential) bool {
+// guessesOneOff wants a last session of no more requests that followed a pause, and a pause since that no slot would be worth.
+func (m *model) guessesOneOff(at session.Commit, c *modelCredential, requests int) bool {
 	last, before := c.newest(), 0
 	if len(c.receipts) > 1 {
 		before = int(c.receipts[0].id)
 	}
 	numbers, pause := int(at)-1-int(last.id), m.clock-c.asked
 	brief := numbers >= 2*m.limits.Slots && pause*time.Duration(2*m.limits.Slots) < 150*time.Millisecond*time.Duration(numbers)
-	guess := len(last.ran) == 1 && int(last.id)-before >= numbers/2 && (!c.protected || pause >= 5*time.Second || brief)
+	guess := len(last.ran) >= 1 && len(last.ran) <= requests && int(last.id)-before >= numbers/2 && (!c.protected || pause >= 5*time.Second || brief)
 	if guess {
 		m.guessed++
 	}

@@ -1,33 +1,40 @@
 package session
 
-import "time"
+import (
+	"time"
 
-// A slot lets a client send further requests while earlier ones are in flight. A session that will have only one request
-// gains little from it, so it takes only a free one. In a full table it passes, as if every slot were leased.
+	"corvale.example/harrowgate/internal/base/flat"
+)
+
+// A slot lets a client send further requests while earlier ones are in flight. A session whose requests all come with its
+// registration gains little from it, so it takes only a free one. In a full table it passes, as if every slot were leased.
 
 const (
 	// After a pause of rarePause, another request is unlikely to follow within a round trip.
 	rarePause = 5 * time.Second
 	// A slot that is taken away within uselessStay is gone before a gateway's next request could reach it.
 	uselessStay = 150 * time.Millisecond
+	// MaxOneOff is the most requests that a one-off write has. More usually fill a datagram, and then another may follow.
+	MaxOneOff = 3
 )
 
-// isOneOff reports whether nothing follows the one request of a registration that yields.
+// isOneOff reports whether nothing follows the few requests of a registration that yields.
 // A client says so with a window of 1. For any other the table guesses.
 func (t *Table) isOneOff(committed Commit, r *Registration, m *memory) bool {
-	if !t.lean || r.Tenure != Yield || r.First != 1 || r.Requests != 1 {
+	if !t.lean || r.Tenure != Yield || r.First != 1 || r.Requests < 1 || r.Requests > min(MaxOneOff, r.Window) {
 		return false
 	}
-	return r.Window == 1 || t.writesSingly(committed, m)
+	return r.Window == 1 || t.writesAtOnce(committed, m, r.Requests)
 }
 
-// writesSingly is that guess. A wrong one makes the next request wait for a round trip, and changes no outcome.
-func (t *Table) writesSingly(committed Commit, m *memory) bool {
+// writesAtOnce is that guess. A wrong one makes the next request wait for a round trip, and changes no outcome.
+func (t *Table) writesAtOnce(committed Commit, m *memory, requests int) bool {
+	// The last session must have had no more requests than these.
 	// The pause before the last session must have been about as long as the present one. Otherwise that session
 	// may have been the rest of a burst, which a wrong guess had divided.
 	last, before := m.kept[0].id, m.kept[1].id
 	numbers := ID(committed) - last
-	if m.kept[0].watermark != 1 || last-before < numbers/2 {
+	if ran := m.kept[0].watermark; ran == 0 || ran > RequestNum(requests) || last-before < numbers/2 {
 		return false
 	}
 	pause := t.clock - m.lastUse
@@ -39,60 +46,77 @@ func (t *Table) writesSingly(committed Commit, m *memory) bool {
 	return numbers >= turnover && ID(pause)*turnover/numbers < ID(uselessStay)
 }
 
-// Passed is the outcome of a session that ran one request without a slot.
-type Passed struct {
-	Reply   Reply
-	Digest  Digest        // of its receipt
-	Voucher time.Duration // see Admission
+// A OneOff is a Registration that yields, with its requests from 1 on: at most MaxOneOff, and at most its Window, which is in range.
+type OneOff struct {
+	Credential       Key
+	Nonce            Nonce
+	Since            Commit
+	Voucher          time.Duration
+	Checksum         Checksum // of request 1
+	Finished         [flat.AbridgedSize]byte
+	Place            uint32 // where the table probably remembers the credential, or 0; Passes sets it
+	Window, Requests uint8
+	Priority         bool
 }
 
-// PassOne is a quicker Register at commit number at, and Request of request 1 at the next, for a credential
-// that writes once as it did before. It leaves just the same state and Digest as those would.
-// For any other registration it reports false, and has done nothing.
-func (t *Table) PassOne(p *Passed, at Commit, r *Registration, checksum Checksum, run func() (value uint64, refused bool)) bool {
-	if r.Requests != 1 || t.slots.Len() < t.limits.Slots || !t.staysInPlace() {
+// Passes reports whether Pass may take the place of Register at commit number at, and of Request at the following ones. That is so
+// for a credential that writes once as it did before, if Register would decide Passing. It changes nothing in the table.
+func (t *Table) Passes(at Commit, r *OneOff) bool {
+	if t.slots.Len() < t.limits.Slots || !t.staysInPlace() || r.Since >= at || t.mayHaveBars && t.findBar(&r.Credential, &r.Nonce) != 0 {
 		return false
 	}
-	ruled, o := t.decide(at-1, r)
-	if ruled.Decision != Passing || o.memory == 0 {
+	ref := t.history.FindLikely(&r.Credential, flat.Ref(r.Place))
+	if r.Place = uint32(ref); ref == 0 {
 		return false
 	}
-	// Nothing outside the credential's memory may be concerned: no queue, piece, stranded session or spilled voucher.
-	m := t.history.Edit(o.memory)
-	writer, last := writerOf(&r.Nonce), &m.kept[0].nonce
-	vouched := m.voucher.isOf(writer)
-	if m.protection == queued || m.replies > 1 || m.replies == 1 && writerOf(last) != writer && !r.finishes(last) ||
-		!vouched && (r.Voucher > 0 || t.spilled.Len() > 0 || m.latest != m.kept[0].id) {
+	m := t.history.At(ref)
+	writer, last, promised := writerOf(&r.Nonce), &m.kept[0].nonce, t.isTimed(m)
+	// Nothing outside the credential's memory may be concerned: no slot, queue, piece, stranded session or spilled voucher.
+	if m.live || m.protection == queued || m.hasPieces() || !m.voucher.isOf(writer) && (r.Voucher > 0 || t.spilled.Len() > 0 || m.latest != m.kept[0].id) {
 		return false
 	}
+	awaited := m.replies > 0 && writerOf(last) != writer || promised && t.unusedFor(r.Priority, m.lastUse, m.usedAt) < TakeoverIdle
+	return ID(r.Since) >= max(m.latest, m.horizon) && (!awaited || r.finishes(last)) && t.mayProtect(promised) && (r.Window == 1 || t.writesAtOnce(at-1, m, int(r.Requests)))
+}
 
+func (r *OneOff) finishes(nonce *Nonce) bool {
+	return r.Finished != [flat.AbridgedSize]byte{} && r.Finished == flat.AbridgedHead(nonce)
+}
+
+// Pass follows at once on a Passes that reported true. The requests have run, with values that count up from value.
+// later has the checksums of those after the first. It leaves just the state and the Digest that Register and Request would,
+// and returns the digest of the receipt and Admission.Voucher.
+func (t *Table) Pass(at Commit, r *OneOff, later []Checksum, value uint64) (_ Digest, voucher time.Duration) {
 	t.beginOther(at)
+	t.commit += Commit(r.Requests)
 	t.fold(uint64(Passing), uint64(at))
 	t.priority = t.priority || r.Priority
 	t.counts.Registered++
 	t.counts.Passed++
+	t.counts.Applied += uint64(r.Requests)
+	m := t.history.Edit(flat.Ref(r.Place))
 	if t.isTimed(m) {
 		t.countTimed(m, -1)
 		t.fold(uint64(m.latest), uint64(t.protected))
 	}
-	if p.Voucher = 0; r.Voucher > 0 {
-		p.Voucher = t.extendVoucher(&m.voucher, r)
+	if r.Voucher > 0 {
+		voucher = t.extendVoucher(&m.voucher, r.Voucher)
 	}
-
-	t.commit++
-	value, refused := run()
-	digest, refusals := Digest(0).Add(checksum), t.countRun(0, refused)
-	t.fold(uint64(digest)+value, 1<<16|uint64(refusals))
-	p.Reply.Commit, p.Reply.Value, p.Reply.Refused, p.Digest = t.commit, value, refused, digest
+	digest := Digest(0).Add(r.Checksum)
+	t.fold(uint64(digest)+value, 1<<16)
+	for i, checksum := range later {
+		digest, value = digest.Add(checksum), value+1
+		t.fold(uint64(digest)+value, uint64(i+2)<<16)
+	}
 
 	m.protection, m.lastUse, m.usedAt = timed, t.clock, t.logTime
 	t.countTimed(m, +1)
 	t.fold(uint64(t.clock), uint64(t.protected))
-	m.latest, m.replies, m.last.commit, m.last.value = ID(at), 1, t.commit, value
-	if vouched {
+	m.latest, m.replies, m.inRow, m.last.commit, m.last.value = ID(at), r.Requests, r.Requests > 1, t.commit, value
+	if m.voucher.isOf(writerOf(&r.Nonce)) {
 		m.voucher.last = ID(at)
 	}
-	m.keep(&r.Nonce, ID(at), 1, digest, refusals)
+	m.keep(&r.Nonce, ID(at), RequestNum(r.Requests), digest, 0)
 	t.foldMemory(m)
-	return true
+	return digest, voucher
 }

@@ -74,7 +74,7 @@ func (h *hooks) Prefetch() {
 	}
 	if t.earlier.Len() > 0 {
 		for _, r := range remembered {
-			if m := t.history.At(r); m.replies > 1 {
+			if m := t.history.At(r); m.hasPieces() {
 				u.earlier.Add(new(pieceKey(m.kept[0].id, 0)))
 			}
 		}

@@ -268,10 +268,10 @@ func (x *trial) beLean() {
 // visit has a credential write once, as a meter does.
 func (x *trial) visit(t *rapid.T) {
 	r := session.Registration{Credential: x.drawKey(t), Nonce: x.nonce(), Since: x.commit, Window: rapid.SampledFrom([]int{1, 16}).Draw(t, "window"), Tenure: session.Yield}
-	r.Finished, r.First, r.Requests = cmp.Or(x.model.live[r.Credential], x.model.credential(r.Credential).newest()).nonce, 1, 1
+	r.Finished, r.First, r.Requests = cmp.Or(x.model.live[r.Credential], x.model.credential(r.Credential).newest()).nonce, 1, rapid.SampledFrom([]int{1, 1, 2, 2, 3, 4}).Draw(t, "together")
 	x.sent = append(x.sent, r)
 	if x.submit(t, r); x.model.live[r.Credential] != nil && x.model.live[r.Credential].nonce == r.Nonce {
-		x.send(t, r.Credential, x.model.live[r.Credential].id, 1, 1)
+		x.send(t, r.Credential, x.model.live[r.Credential].id, 1, r.Requests)
 	}
 	x.advance(time.Duration(rapid.SampledFrom([]int{0, 10, 300}).Draw(t, "ms")) * time.Millisecond)
 }

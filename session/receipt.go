@@ -41,6 +41,7 @@ type memory struct {
 
 	// Of kept[0].
 	replies    uint8      // how many it keeps: the last is here, and any others in Table.earlier
+	inRow      bool       // unless each of several has the commit number and the value after those of the one before
 	protection protection // while that lasts it is not forgotten, nor are its replies
 	last       outcome
 	lastUse    time.Duration // while it is protected

@@ -213,9 +213,9 @@ func (t *Table) decide(committed Commit, r *Registration) (ruling, occupants) {
 	// credential, and so does the receipt of one that has yielded.
 	idle := TakeoverIdle
 	if s != nil && s.watermark > 0 && !r.finishes(&s.nonce) {
-		idle = t.unusedFor(r, s.lastUse, s.usedAt)
+		idle = t.unusedFor(r.Priority, s.lastUse, s.usedAt)
 	} else if t.isProtected(m) && !r.finishes(&m.kept[0].nonce) {
-		idle = t.unusedFor(r, m.lastUse, m.usedAt)
+		idle = t.unusedFor(r.Priority, m.lastUse, m.usedAt)
 	}
 	if idle < TakeoverIdle {
 		return ruling{Decision: Busy, RetryAfter: TakeoverIdle - idle}, o
@@ -230,9 +230,9 @@ func (t *Table) decide(committed Commit, r *Registration) (ruling, occupants) {
 
 // unusedFor returns how long the session that a registration would replace has been idle. A priority
 // credential's requests are logged while leases are frozen, so for it that time counts too.
-func (t *Table) unusedFor(r *Registration, lastUse, usedAt time.Duration) time.Duration {
+func (t *Table) unusedFor(priority bool, lastUse, usedAt time.Duration) time.Duration {
 	idle := t.clock - lastUse
-	if r.Priority && t.revised {
+	if priority && t.revised {
 		idle = max(idle, t.logTime-max(usedAt, t.revisedAt))
 	}
 	return idle

@@ -10,7 +10,7 @@ import (
 // A receipt keeps its session's replies until its client has finished with them.
 // The last is in the receipt. Those before it are packed, newest first, as two
 // varints each: how far the commit number and the value lie below the next reply's.
-// That is two bytes for writes that came together, and at most twenty.
+// That is two bytes for writes that came together, and at most twenty. A lean table needs none for replies that are all in a row.
 
 // An outcome is a reply as a receipt keeps it. The receipt's digest stands in
 // for the request's checksum.
@@ -43,21 +43,25 @@ func (t *Table) keepReplies(m *memory, s *slot) {
 		return
 	}
 	packed, next := make([]byte, 0, maxPieces*pieceBytes), m.last
+	m.inRow = t.lean
 	for age := RequestNum(1); age < s.replies(); age++ {
 		_, reply := t.reply(s, age)
+		m.inRow = m.inRow && next == outcome{reply.Commit + 1, reply.Value + 1}
 		packed = binary.AppendVarint(binary.AppendUvarint(packed, uint64(next.commit-reply.Commit)), int64(next.value-reply.Value))
 		next = outcome{reply.Commit, reply.Value}
 	}
-	for i := 0; len(packed) > 0; i++ {
+	for i := 0; len(packed) > 0 && !m.inRow; i++ {
 		_, p := t.earlier.Add(new(pieceKey(s.id, i)))
 		p.length = uint8(copy(p.packed[:], packed))
 		packed = packed[p.length:]
 	}
 }
 
+func (m *memory) hasPieces() bool { return m.replies > 1 && !m.inRow }
+
 // pieces yields those of m's newest receipt, in order. The caller may remove them.
 func (t *Table) pieces(m *memory, yield func(flat.Ref)) {
-	for i, more := 0, m.replies > 1; more; i++ {
+	for i, more := 0, m.hasPieces(); more; i++ {
 		r := t.earlier.Find(new(pieceKey(m.kept[0].id, i)))
 		if r == 0 {
 			return
@@ -69,7 +73,7 @@ func (t *Table) pieces(m *memory, yield func(flat.Ref)) {
 
 func (t *Table) dropReplies(m *memory) {
 	t.pieces(m, t.earlier.Remove)
-	m.replies, m.last = 0, outcome{}
+	m.replies, m.inRow, m.last = 0, false, outcome{}
 }
 
 // AppendReplies appends the replies that the receipt of credential's session id
@@ -87,6 +91,9 @@ func (t *Table) AppendReplies(replies []Reply, credential Key, id ID) []Reply {
 		replies = append(replies, Reply{Commit: o.commit, Value: o.value, Refused: m.refused[0]>>age&1 == 1})
 		commits, n := binary.Uvarint(packed)
 		values, more := binary.Varint(packed[max(0, n):])
+		if m.inRow {
+			commits, values = 1, 1
+		}
 		o, packed = outcome{o.commit - Commit(commits), o.value - uint64(values)}, packed[max(0, n)+max(0, more):]
 	}
 	slices.Reverse(replies[start:])

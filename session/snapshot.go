@@ -51,7 +51,8 @@ import (
 //	the whole: | s | s times: key 16, stranded sessions, and a 0 unless there are 8 (see stranded.go) |
 //	stranded:  | id | nonce 16 | watermark | refused | digest 8 |
 //
-// In version 6 a credential's field protected is 2 for a timed protection (see inplace.go). It adds to the end of:
+// In version 6 a credential's field protected is 2 for a timed protection (see inplace.go), and more than one
+// reply kept is followed by whether they are in a row, and so have no pieces. It adds to the end of:
 //
 //	the counts: | first period |
 const (
@@ -129,7 +130,7 @@ func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
 			m.protection = unprotected // m is a copy
 		}
 		if s.upgraded {
-			m.encodeProtection(e, &commits)
+			m.encodeProtection(e, &commits, s.lean)
 		}
 		if s.revised && m.protection != unprotected {
 			e.Uint(uint64(m.usedAt))

@@ -30,12 +30,15 @@ func (t *Table) decodeTenure(d *flat.Decoder, r flat.Ref, s *slot) {
 	}
 }
 
-func (m *memory) encodeProtection(e *flat.Encoder, commits *commitCoder) {
+func (m *memory) encodeProtection(e *flat.Encoder, commits *commitCoder, lean bool) {
 	e.Uint(uint64(m.protection))
 	if m.protection != unprotected {
 		e.Uint(uint64(m.lastUse))
 	}
 	e.Uint(uint64(m.replies))
+	if lean && m.replies > 1 {
+		e.Bool(m.inRow)
+	}
 	if m.replies > 0 {
 		commits.write(e, uint64(m.last.commit))
 		e.Uint(m.last.value)
@@ -61,6 +64,7 @@ func (t *Table) decodeProtection(d *flat.Decoder, r flat.Ref, m *memory, commits
 	case unprotected:
 	}
 	m.replies = uint8(d.AtMost("a receipt's replies", uint64(min(MaxWindow, m.kept[0].watermark))))
+	m.inRow = t.lean && m.replies > 1 && d.Bool()
 	if m.replies > 0 {
 		m.last = outcome{Commit(commits.read(d)), d.Uint()}
 	}

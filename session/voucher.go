@@ -92,18 +92,18 @@ func (t *Table) grantVoucher(r *Registration, likely flat.Ref) time.Duration {
 		}
 		*v = voucher{writer: writer, last: ID(r.Since)}
 	}
-	return t.extendVoucher(v, r)
+	return t.extendVoucher(v, r.Voucher)
 }
 
-func (t *Table) extendVoucher(v *voucher, r *Registration) time.Duration {
-	v.end = max(v.end, t.endOfTerm(r))
+func (t *Table) extendVoucher(v *voucher, term time.Duration) time.Duration {
+	v.end = max(v.end, t.endOfTerm(term))
 	t.fold(uint64(v.last)+uint64(t.vouchers), uint64(v.end)<<32|uint64(v.writer))
 	return t.termLeft(v)
 }
 
 // endOfTerm returns when a voucher that is granted now would end.
-func (t *Table) endOfTerm(r *Registration) uint32 {
-	return uint32(min(t.logTime/time.Second+r.Voucher/time.Second+1, math.MaxUint32))
+func (t *Table) endOfTerm(term time.Duration) uint32 {
+	return uint32(min(t.logTime/time.Second+term/time.Second+1, math.MaxUint32))
 }
 
 // editVoucher returns the first of a credential's vouchers that matches, for writing, or nil.

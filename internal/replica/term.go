@@ -21,7 +21,7 @@ type term struct {
 	grants      grant.Controller
 	gathering   gathering
 	queuedBytes int
-	spare       []byte
+	spares      [][]byte   // for proposals; at most maxSpares
 	changes     []*change  // unfinished
 	unlogged    []unlogged // barriers, oldest first
 
@@ -127,10 +127,15 @@ func (t *term) countQueued(s *sender, bytes int) {
 	}
 }
 
+// maxSpares allows for a queue that comes and goes. A buffer that grows batch by batch leaves four times its size as garbage.
+const maxSpares = 8
+
 func (t *term) newProposal(now time.Duration) *proposal {
-	p := &proposal{begun: now, buf: slices.Grow(t.spare[:0], vsr.HeaderSize)[:vsr.HeaderSize]}
-	t.spare = nil
-	return p
+	var buf []byte
+	if last := len(t.spares) - 1; last >= 0 {
+		buf, t.spares[last], t.spares = t.spares[last], nil, t.spares[:last]
+	}
+	return &proposal{begun: now, buf: slices.Grow(buf, vsr.HeaderSize)[:vsr.HeaderSize]}
 }
 
 func (t *term) dequeued(p *proposal) {
@@ -179,7 +184,10 @@ func (n *Node) seal(p *proposal, now time.Duration) {
 	if through != t.verdicts {
 		p.numbers++
 	}
-	t.verdicts, t.spare, t.proposed, p.buf = through, buf, now, nil
+	t.verdicts, t.proposed, p.buf = through, now, nil
+	if len(t.spares) < maxSpares {
+		t.spares = append(t.spares, buf[:0])
+	}
 	t.unapplied = p
 	n.counts.Entries++
 	n.vsr.Propose(bytes.Clone(buf), p.numbers, p)

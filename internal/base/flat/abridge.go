@@ -13,6 +13,12 @@ func Abridge(k *Key) (short Key) {
 	return short
 }
 
+// AbridgedHead returns the bytes of Abridge(k) that are in use.
+func AbridgedHead(k *Key) (head [AbridgedSize]byte) {
+	binary.LittleEndian.PutUint32(head[:], abridged(k))
+	return head
+}
+
 // IsAbridged reports whether short is Abridge(k).
 func IsAbridged(short, k *Key) bool {
 	return binary.LittleEndian.Uint64(short[:8]) == uint64(abridged(k)) && binary.LittleEndian.Uint64(short[8:]) == 0

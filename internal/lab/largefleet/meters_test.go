@@ -15,6 +15,7 @@ var (
 	listening = flag.Float64("listening", 1, "the share of the gateways that follow commands, and have a position on them")
 	commanded = flag.Float64("commanded", 0.1, "the share that have been sent a command, and so have a second topic")
 	window    = flag.Int("window", 1, "that of each registration: 1 says that nothing follows its write, and the Go client sends 16 by default")
+	burst     = flag.Int("burst", 1, "the writes that come with each registration in BenchmarkPeak; -window must allow them")
 	seed      = flag.Uint64("seed", 1, "decides the order of the gateways")
 )
 
@@ -57,7 +58,7 @@ func newMeters(part, parts int) *meters {
 	}
 	tenth := len(places) / 10
 	m.classes = [4]class{{order: places[:tenth]}, {order: places[tenth : 2*tenth]}, {order: places[2*tenth : 4*tenth]}, {order: places[4*tenth:]}}
-	m.visits, m.submit.Writes = make([]uint32, len(places)), make([]wire.Write, 1)
+	m.visits, m.submit.Writes = make([]uint32, len(places)), make([]wire.Write, *burst)
 	for i := range m.noise {
 		m.noise[i] = byte(m.random.Uint32())
 	}
@@ -97,8 +98,11 @@ func (m *meters) prefix(meter int) string { return string(m.appendName(nil, "com
 func nonce(id, visit uint32) wire.Nonce {
 	var writer [4]byte
 	binary.LittleEndian.PutUint32(writer[:], uint32(flat.Mix(uint64(id), 0)))
-	return wire.VoucherNonce(writer, wire.MaxVoucherDays, flat.Mix(uint64(id), uint64(visit)+1))
+	return wire.VoucherNonce(writer, wire.MaxVoucherDays, flat.Mix(uint64(id), *seed<<32+uint64(visit)))
 }
+
+// recordsBefore returns how many a meter has stored before a visit.
+func recordsBefore(visit uint32) uint64 { return uint64(visit-1) * uint64(*burst) }
 
 // appendReading appends a meter's registration with one tagged write. heard is a commit number since its last.
 func (m *meters) appendReading(dst []byte, meter int, heard wire.Commit) []byte {
@@ -114,9 +118,11 @@ func (m *meters) appendCommand(dst []byte, meter int, heard wire.Commit) []byte 
 
 func (m *meters) appendWrite(dst []byte, meter int, heard wire.Commit) []byte {
 	id, visit, s := m.ids[meter], m.visits[meter]+1, &m.submit
-	m.visits[meter], m.writes = visit, m.writes+1
+	m.visits[meter], m.writes = visit, m.writes+*burst
 	s.Nonce, s.Finished, s.Since, s.Window, s.Tenure, s.First = nonce(id, visit), nonce(id, visit-1), heard, uint8(*window), wire.Yield, 1
-	s.Writes[0] = wire.Write{Checksum: m.random.Uint64(), Topic: m.topic, Payload: m.noise[m.random.IntN(61):], Tag: uint64(visit)}
+	for i := range s.Writes {
+		s.Writes[i] = wire.Write{Checksum: m.random.Uint64(), Topic: m.topic, Payload: m.noise[m.random.IntN(61):], Tag: recordsBefore(visit) + uint64(i) + 1}
+	}
 	m.from(meter, heard).Pack(s, m.command.Body[:0])
 	return m.command.Append(dst)
 }

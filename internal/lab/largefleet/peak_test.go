@@ -96,7 +96,7 @@ type sentBatch struct {
 
 // reserve makes and touches the room for the link's commit numbers, so that growing it does not count as a wait.
 func (l *peakLink) reserve() {
-	l.commits = slices.Repeat([]wire.Commit{1}, int(float64(*rate)*peakLength.Seconds())/links+2*entryCommands)[:0]
+	l.commits = slices.Repeat([]wire.Commit{1}, int(float64(*rate)*peakLength.Seconds())/links+2*entryCommands**burst)[:0]
 }
 
 func (l *peakLink) run() error {
@@ -115,7 +115,7 @@ func (l *peakLink) run() error {
 // offer sends each batch when it is due, and there is room. Room comes with a number that has been committed.
 func (l *peakLink) offer(sent chan<- *sentBatch, room <-chan wire.Commit) error {
 	defer close(sent)
-	gap := links * entryCommands * time.Second / time.Duration(*rate)
+	gap := links * entryCommands * time.Duration(*burst) * time.Second / time.Duration(*rate)
 	batch, m := wire.Batch{View: l.view, Patience: wire.MaxPatience}, l.meters
 	for due := time.Duration(l.phase * float64(gap)); max(due, time.Since(l.start)) < *peakLength; due += gap {
 		time.Sleep(due - time.Since(l.start))
@@ -182,11 +182,13 @@ func (l *peakLink) check(frame wire.Frame, batch *sentBatch) error {
 		if err := a.Decode(one.Body()); err != nil {
 			return err
 		}
-		if a.Result != wire.Registered || a.Nonce != nonce(w.meter, w.visit) ||
-			len(a.Replies) != 1 || a.Replies[0].Result != wire.Applied || a.Replies[0].Offset != uint64(w.visit-1) {
-			return fmt.Errorf("write %d of meter %d was answered %+v", w.visit, w.meter, a)
+		right := a.Result == wire.Registered && a.Nonce == nonce(w.meter, w.visit) && len(a.Replies) == *burst
+		for i, r := range a.Replies {
+			right, l.commits = right && r.Result == wire.Applied && r.Offset == recordsBefore(w.visit)+uint64(i), append(l.commits, r.Commit)
 		}
-		answers.Frames, l.commits = rest, append(l.commits, a.Replies[0].Commit)
+		if answers.Frames = rest; !right {
+			return fmt.Errorf("visit %d of meter %d was answered %+v", w.visit, w.meter, a)
+		}
 	}
 	return nil
 }

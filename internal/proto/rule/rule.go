@@ -191,7 +191,7 @@ const (
 
 	// The client table.
 
-	OneOffWritesPass Rule = 7 // a registration with one write that nothing follows takes no other session's slot
+	OneOffWritesPass Rule = 7 // a registration with a few writes that nothing follows takes no other session's slot
 	TablesInPlace    Rule = 7 // receipts and tags are kept in order of use only while their tables are nearly full
 	TagsLagInDigest  Rule = 7 // an entry's changes to the tags reach the digest at the end of the next entry
 

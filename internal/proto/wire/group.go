@@ -49,6 +49,11 @@ func GroupOf[Name string | []byte](name Name, count int) int {
 	if chosen, ok := ChosenGroup(name); ok {
 		return chosen % count
 	}
+	return int(NameHash(name) % uint64(count))
+}
+
+// NameHash is the number by which GroupOf places a name that chooses no group.
+func NameHash[Name string | []byte](name Name) uint64 {
 	// FNV-1a, and then the finisher of SplitMix64, since FNV's low bits are poor.
 	h := uint64(0xcbf29ce484222325)
 	for i := range len(name) {
@@ -56,7 +61,7 @@ func GroupOf[Name string | []byte](name Name, count int) int {
 	}
 	h = (h ^ h>>30) * 0xbf58476d1ce4e5b9
 	h = (h ^ h>>27) * 0x94d049bb133111eb
-	return int((h ^ h>>31) % uint64(count))
+	return h ^ h>>31
 }
 
 // ErrWrongGroup refuses a gateway at a group that is not its own.

@@ -161,6 +161,11 @@ func (o Ownership) Disowns(name []byte, key *Key) bool {
 	return o.Map.Version() > 0 && OwnerByKey(o.Map, name, key) != o.Group
 }
 
+// DisownsHashed is Disowns for a name that chooses no group, given its NameHash.
+func (o Ownership) DisownsHashed(name uint64, key *Key) bool {
+	return o.Map.Version() > 0 && o.Map.heir(int(name%uint64(max(1, o.Map.Roots))), 0, key) != o.Group
+}
+
 // KeepsKey reports whether the splits lead a key from the group's root to the group.
 func (o Ownership) KeepsKey(key *Key) bool {
 	return o.Map.heir(o.Map.Writer(o.Group, 0), 0, key) == o.Group

@@ -26,7 +26,6 @@ type Outcome struct {
 type Writer struct {
 	replies [wire.MaxWindow]wire.Reply
 	kept    [wire.MaxWindow]session.Reply
-	passed  wire.Answer // its other fields stay zero
 }
 
 // Submit appends the answer to s. The table is as s left it.
@@ -76,14 +75,9 @@ func (w *Writer) Submit(dst []byte, table *session.Table, key *wire.Key, s *wire
 	return a.Append(dst)
 }
 
-// Passed is Submit for the outcome of session.Table.PassOne.
-func (w *Writer) Passed(dst []byte, table *session.Table, s *wire.Submit, p *session.Passed) []byte {
-	a, id := &w.passed, wire.SessionID(p.Reply.Commit-1)
-	a.Result, a.Ended, a.Known, a.First, a.Receipt.Through, a.Replies = wire.Registered, true, true, 1, 1, w.replies[:1]
-	a.Session, a.Commit, a.Nonce, a.Roomy, a.Voucher = id, p.Reply.Commit, s.Nonce, table.Roomy(), whole(p.Voucher, time.Second)
-	a.Receipt.Session, a.Receipt.Refused, a.Receipt.Digest = id, uint16(wire.Flag(p.Reply.Refused, 1)), uint64(p.Digest)
-	w.replies[0] = reply(session.Applied, p.Reply)
-	return a.Append(dst)
+// Passed is Submit for the writes that session.Table.Pass has run in session id. The first has this offset.
+func Passed(dst []byte, table *session.Table, id wire.SessionID, r *session.OneOff, offset uint64, digest session.Digest, voucher time.Duration) []byte {
+	return wire.AppendPassed(dst, id, &r.Nonce, int(r.Requests), offset, uint64(digest), whole(voucher, time.Second), table.Roomy())
 }
 
 func describeLive(a *wire.Answer, table *session.Table, key *wire.Key, yielded bool) {

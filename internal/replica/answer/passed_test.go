@@ -15,7 +15,7 @@ import (
 type twin struct {
 	*session.Table
 	Writer
-	passed int // by PassOne
+	passed int // by Pass
 }
 
 func newTwin(t *testing.T, limits session.Limits) *twin {
@@ -30,16 +30,22 @@ func newTwin(t *testing.T, limits session.Limits) *twin {
 	return &twin{Table: table}
 }
 
-func (x *twin) submit(at session.Commit, r *session.Registration, refused, quick bool) []byte {
+func (x *twin) submit(at session.Commit, r *session.Registration, refused, scattered, quick bool) []byte {
 	s := wire.Submit{Nonce: r.Nonce, First: r.First, Tenure: wire.Tenure(r.Tenure)}
-	run := func() (uint64, bool) { return uint64(at) * 3, refused }
-	if p := new(session.Passed); quick && x.PassOne(p, at, r, session.Checksum(at), run) {
+	value := uint64(at) * 3
+	run := func() (uint64, bool) { value += uint64(wire.Flag(scattered, 1)) + 1; return value - 1, refused }
+	one := session.OneOff{
+		Credential: r.Credential, Nonce: r.Nonce, Since: r.Since, Voucher: r.Voucher, Checksum: session.Checksum(at),
+		Finished: [4]byte(r.Finished[:]), Place: uint32(at % 7), Window: uint8(r.Window), Requests: uint8(r.Requests), Priority: r.Priority,
+	}
+	if quick && !refused && !scattered && r.Tenure == session.Yield && r.Requests >= 1 && r.Requests <= r.Window && x.Passes(at, &one) {
 		x.passed++
-		return x.Passed(nil, x.Table, &s, p)
+		digest, voucher := x.Pass(at, &one, []session.Checksum{one.Checksum + 1, one.Checksum + 2}[:r.Requests-1], value)
+		return Passed(nil, x.Table, session.ID(at), &one, value, digest, voucher)
 	}
 	o := Outcome{Commit: at + session.Commit(r.Requests), Admission: x.Register(at, *r)}
 	for i := 0; i < r.Requests && o.Admission.Session != 0; i++ {
-		request := session.Request{Credential: r.Credential, Session: o.Admission.Session, Number: r.First + session.RequestNum(i), Checksum: session.Checksum(at)}
+		request := session.Request{Credential: r.Credential, Session: o.Admission.Session, Number: r.First + session.RequestNum(i), Checksum: session.Checksum(int(at) + i)}
 		o.Requests = append(o.Requests, x.Request(at+1+session.Commit(i), request, run))
 	}
 	return x.Submit(nil, x.Table, &r.Credential, &s, &o)
@@ -56,7 +62,7 @@ func (x *twin) image(t *testing.T) []byte {
 }
 
 // Most visits are a meter's usual one. Each of the ways to differ from that is rare, so that it often comes alone.
-func TestPassOneGivesTheAnswersAndStateOfTheGeneralWay(t *testing.T) {
+func TestPassGivesTheAnswersAndStateOfTheGeneralWay(t *testing.T) {
 	passed, all := 0, 0
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 7))
@@ -67,19 +73,23 @@ func TestPassOneGivesTheAnswersAndStateOfTheGeneralWay(t *testing.T) {
 		for at := session.Commit(10); at < 1500; at += 5 {
 			key := session.Key{byte(random.IntN(6))}
 			r := session.Registration{
-				Credential: key, Nonce: session.Nonce{1, 0, 0, 0, byte(at), byte(at >> 8)}, Since: at - 1, Finished: last[key],
-				Window: 1 + 15*random.IntN(2), Tenure: session.Yield, First: 1, Requests: 1, Voucher: time.Duration(seed%2) * time.Minute,
+				Credential: key, Nonce: session.Nonce{1, 0, 0, 0, byte(at), byte(at >> 8)}, Since: at - 1, Finished: session.Abridge(last[key]), Abridged: true,
+				Window: 1 + 15*random.IntN(2), Tenure: session.Yield, First: 1, Requests: 1 + int(seed%3/2), Voucher: time.Duration(seed%2) * time.Minute,
 			}
 			for _, differ := range []func(){
 				func() { r.Nonce[0] = 2 }, func() { r.Finished = session.Nonce{} }, func() { r.Requests = random.IntN(4) }, func() { r.Priority = true },
 				func() { r.Voucher = time.Duration(random.IntN(2)) * time.Hour }, func() { r.Tenure = session.Lease }, func() { r.Since -= 9 },
+				func() { r.Since, r.Bars = at+session.Commit(random.IntN(3)), true }, func() { r.Nonce, r.Finished = last[key], session.Nonce{9} },
 				func() { now += time.Duration(random.IntN(6000)) * time.Millisecond }, func() { limits.Receipts = []int{5, 32, 32}[random.IntN(3)] },
 			} {
 				if rare() {
 					differ()
 				}
 			}
-			refused, frozen, closes := rare(), rare(), rare()
+			if r.Nonce == (session.Nonce{}) {
+				continue
+			}
+			refused, scattered, frozen, closes := rare(), rare(), rare(), rare()
 			var answers [2][]byte
 			for i, x := range []*twin{quick, general} {
 				if err := x.SetLimits(limits); err != nil {
@@ -87,7 +97,7 @@ func TestPassOneGivesTheAnswersAndStateOfTheGeneralWay(t *testing.T) {
 				}
 				x.SetFrozen(frozen)
 				x.Advance(now)
-				if answers[i] = x.submit(at, &r, refused, x == quick); closes {
+				if answers[i] = x.submit(at, &r, refused, scattered, x == quick); closes {
 					x.Close(at+4, key, session.ID(at))
 				}
 			}

@@ -27,8 +27,6 @@ type Step struct {
 	Numbers    uint64      // how many it uses
 	Offset     int         // where it starts in the body
 	FirstTopic int         // where its writes start in their agenda
-
-	ReceiptHint flat.Ref // where its credential's receipts probably are, or 0: see broker/scout.go
 }
 
 // Start begins at an entry's first command.

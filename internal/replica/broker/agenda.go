@@ -24,10 +24,11 @@ type agenda struct {
 }
 
 type run struct {
-	walk   apply.Walker // goes on after the run
-	steps  []apply.Step
-	writes []wire.Write // of all the steps
-	topics []uint64     // the topiclog.Hash of each write
+	walk      apply.Walker // goes on after the run
+	steps     []apply.Step
+	summaries []summary    // one for each step
+	writes    []wire.Write // of all the steps
+	topics    []uint64     // the topiclog.Hash of each write
 
 	// Its first steps may have been scouted. found then has the topic of each of their writes, or 0, while topiclog.Prefetcher.Numbering stays the same.
 	scouted   int
@@ -38,15 +39,14 @@ type run struct {
 // fill replaces the run with the next one, of about so many commands and writes at most.
 func (a *run) fill(most int) {
 	steps, writes, topics := a.steps[:0], a.writes[:0], a.topics[:0]
-	a.scouted, a.found = 0, a.found[:0]
+	a.scouted, a.found, a.summaries = 0, a.found[:0], a.summaries[:0]
 	for len(steps) < most && len(writes) < most {
-		steps, writes = slices.Grow(steps, 1), slices.Grow(writes, wire.MaxWindow)
+		steps, writes = withRoom(steps, 1), withRoom(writes, wire.MaxWindow)
 		s := &steps[:len(steps)+1][len(steps)]
 		s.Submit.Writes, s.FirstTopic = writes[len(writes):], len(writes)
 		if !a.walk.Read(s) {
 			break
 		}
-		s.ReceiptHint = 0
 		flat.FetchBytes(a.walk.Rest())
 		s.Command.FillKey()
 		_, chosen := wire.ChosenGroup(s.Command.Name)
@@ -56,11 +56,21 @@ func (a *run) fill(most int) {
 			topics = append(topics, topiclog.Hash(s.Submit.Writes[i].Topic))
 		}
 		steps, writes = steps[:len(steps)+1], writes[:len(topics)]
+		a.summaries = withRoom(a.summaries, 1)[:len(steps)]
+		a.summaries[len(steps)-1].fill(s)
 	}
 	// What is left of a longer run would keep its entry in memory.
 	clear(a.steps[min(len(steps), len(a.steps)):])
 	clear(a.writes[min(len(writes), len(a.writes)):])
 	a.steps, a.writes, a.topics = steps, writes, topics
+}
+
+// withRoom is slices.Grow, but doubles. Growing by a quarter at a time made an eighth of a primary's garbage.
+func withRoom[T any](list []T, n int) []T {
+	if cap(list)-len(list) < n {
+		return slices.Grow(list, max(n, len(list)))
+	}
+	return list
 }
 
 // room returns how many commands and writes it has memory for.
@@ -69,8 +79,8 @@ func (a *run) room() int { return cap(a.steps) + cap(a.writes) }
 const (
 	// An entry's first maxDecoded commands, or writes, are decoded ahead. Apply decodes the rest.
 	maxDecoded = 4096
-	// No more entries are decoded while those that wait have maxDecodedRoom: about 16 MiB.
-	maxDecodedRoom = 1 << 17
+	// No more entries are decoded while those that wait have maxDecodedRoom: about 60 MiB, which holds all that can wait in a peak.
+	maxDecodedRoom = 1 << 18
 )
 
 var spareAgendas = sync.Pool{New: func() any { return new(agenda) }}

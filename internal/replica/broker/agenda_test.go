@@ -68,17 +68,29 @@ func TestDecodingAheadChangesNothing(t *testing.T) {
 		}
 		replay(t, b, func(int) {})
 	})
+	t.Run("after proposals that were replaced", func(t *testing.T) {
+		b := New()
+		replay(t, b, func(i int) {
+			lost := entries[(i+1)%len(entries)]
+			lost.Op = entries[i].Op
+			if b.DecodeAhead(&lost); i%2 == 0 {
+				b.DecodeAhead(&entries[i])
+			}
+		})
+	})
 	t.Run("beside apply", func(t *testing.T) {
 		b := New()
 		var decoder sync.WaitGroup
 		defer decoder.Wait()
 		next := make(chan *vsr.Entry, len(entries))
 		defer close(next)
-		decoder.Go(func() {
-			for e := range next {
-				b.DecodeAhead(e)
-			}
-		})
+		for range 2 {
+			decoder.Go(func() {
+				for e := range next {
+					b.DecodeAhead(e)
+				}
+			})
+		}
 		replay(t, b, func(i int) { next <- &entries[i] })
 	})
 }

@@ -151,15 +151,18 @@ func (b *Broker) Apply(e vsr.Entry, parts []Part) {
 
 	all, partStart := parts, 0
 	for b.ahead.start(&e, decoded); b.next(); {
-		for len(parts) > 0 && b.entry.Offset >= partStart+parts[0].Size {
+		for len(parts) > 0 && int(b.ahead.summary.offset) >= partStart+parts[0].Size {
 			partStart, parts = partStart+parts[0].Size, parts[1:]
 		}
 		var part *Part
 		if len(parts) > 0 {
 			part = &parts[0]
 		}
-		b.command(part)
-		if b.err != nil {
+		if v := b.ahead.summary; v.plain && v.pass(b, part) {
+			continue
+		}
+		b.ahead.turnToStep()
+		if b.command(part); b.err != nil {
 			return
 		}
 	}

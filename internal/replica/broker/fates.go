@@ -92,7 +92,7 @@ func (b *Broker) storePart(p *wire.FleetPart) (refusal string) {
 			unfetched = prefetchRecipients(b.topicLog.Prefetcher(), &p.Topic, unfetched)
 		}
 		topic, before := p.Topic.AppendTopic(space[:0], name), b.topicLog.TopicCount()
-		if refs[i] = b.topicLog.TopicFor(topic, 0); refs[i] == 0 {
+		if refs[i] = b.topicLog.TopicFor(topic); refs[i] == 0 {
 			for _, ref := range made {
 				b.topicLog.UnmakeTopic(ref)
 			}

@@ -19,9 +19,10 @@ const groupSize, groupWrites = 32, 128
 // lookahead gives out commands, and before each group of them asks for the memory that they will need.
 type lookahead struct {
 	run
-	group, later []apply.Step // of the agenda: those that have been prefetched, and the rest
+	next, prefetched int      // the steps before these have been given out, and prefetched
+	summary          *summary // of the last that was given out
 
-	// guesses has the likely topic, or 0, of each of the group's writes. The first is the agenda's write guessed.
+	// guesses has the likely topic, or 0, of each of the group's writes. The first is the run's write guessed.
 	guesses []flat.Ref
 	guessed int
 	sure    bool            // they were scouted, so their names have been compared
@@ -29,113 +30,142 @@ type lookahead struct {
 	tags    flat.Lookups
 	readers []uint64 // the hashes of the gateways that use their positions
 	logged  bool     // the commands are an entry's, so they may confirm fleet commands
+	turned  int      // how many of the group's commands have needed their steps
 }
 
 // start begins an entry, with its agenda if it was decoded ahead.
 func (a *lookahead) start(e *vsr.Entry, decoded *agenda) {
-	a.group, a.later, a.logged = nil, nil, true
+	a.logged = true
 	if decoded == nil {
+		a.next, a.prefetched = len(a.steps), len(a.steps)
 		a.walk.Start(e)
 		return
 	}
-	a.run, decoded.run, a.later = decoded.run, a.run, decoded.steps
+	a.run, decoded.run, a.next, a.prefetched = decoded.run, a.run, 0, 0
 	decoded.recycle()
 }
 
 // over is start for commands that are in no entry.
 func (a *lookahead) over(commands []byte) {
 	a.walk.Over(commands, 1, math.MaxUint64)
-	a.group, a.later, a.logged = nil, nil, false
+	a.next, a.prefetched, a.logged = len(a.steps), len(a.steps), false
 }
 
 // next moves b.entry.Step to the next command, if there is one.
 func (b *Broker) next() bool {
 	a := &b.ahead
-	if len(a.group) == 0 {
-		if len(a.later) == 0 {
+	if a.next == a.prefetched {
+		if a.next == len(a.steps) {
 			if len(a.walk.Rest()) == 0 {
 				return false
 			}
 			a.fill(groupWrites)
-			if len(a.steps) == 0 {
+			if a.next, a.prefetched = 0, 0; len(a.steps) == 0 {
 				return false
 			}
-			a.later = a.steps
 		}
 		b.scouting.latch.Pause()
 		b.prefetchGroup()
 	}
-	b.entry.Step, a.group = &a.group[0], a.group[1:]
-	if b.scouting.on {
-		a.clients.LikelyReceipt(b.entry.ReceiptHint)
-	}
+	b.entry.Step, a.summary = &a.steps[a.next], &a.summaries[a.next]
+	a.next++
 	return true
+}
+
+// turnToStep comes before a command is applied from its step.
+func (a *lookahead) turnToStep() {
+	if a.turned++; a.summary.plain {
+		flat.FetchSlice(a.steps[a.next-1:][:1])
+		flat.Fetch(&a.writes[a.summary.firstTopic])
+	}
+	a.clients.LikelyReceipt(flat.Ref(a.summary.Place))
+}
+
+// knownTopic returns the topic of the run's write i, if prefetching has found it, and otherwise 0.
+func (a *lookahead) knownTopic(topics topiclog.Prefetcher, i int) flat.Ref {
+	if guess := a.guesses[i-a.guessed]; a.sure && a.numbering == topics.Numbering() || topics.IsNamed(guess, a.writes[i].Topic) {
+		return guess
+	}
+	return 0
 }
 
 // topicOfWrite is topiclog.State.TopicFor for the running command's write i.
 func (b *Broker) topicOfWrite(i int) flat.Ref {
-	a := &b.ahead
-	guess := a.guesses[b.entry.FirstTopic+i-a.guessed]
-	if guess != 0 && a.sure && a.numbering == b.topicLog.Prefetcher().Numbering() {
-		return guess
+	if topic := b.ahead.knownTopic(b.topicLog.Prefetcher(), b.entry.FirstTopic+i); topic != 0 {
+		return topic
 	}
-	return b.topicLog.TopicFor(b.entry.Submit.Writes[i].Topic, guess)
+	return b.topicLog.TopicFor(b.entry.Submit.Writes[i].Topic)
 }
 
-// prefetchGroup takes the next group from the agenda.
+// expect notes what a step whose summary is not plain will look up.
+func (a *lookahead) expect(b *Broker, s *apply.Step, receipt flat.Ref, queuesTags bool) {
+	key := &s.Command.Key
+	switch {
+	case s.Command.Kind == wire.KindClose:
+		a.clients.Expect(tablehook.WillClose, key, 0)
+	case s.Command.Kind == wire.KindPosition && s.Command.Gateway:
+		a.readers = append(a.readers, topiclog.Hash(s.Command.Name))
+		if a.logged && b.fates.Awaits() {
+			b.fates.ExpectReader(wire.ReaderOf(*key))
+		}
+	case s.WellFormed && s.Submit.Session == 0:
+		a.clients.Expect(tablehook.WillRegister, key, receipt)
+	case s.WellFormed:
+		a.clients.Expect(tablehook.WillRequest, key, 0)
+	}
+	if !s.Ordinary || b.splits.Map != nil || s.Submit.Session == 0 && s.Submit.Tenure != wire.Yield {
+		flat.FetchBytes(s.Command.Name)
+	}
+	if s.WellFormed && s.Submit.AsksTag || len(s.Submit.Writes) > 0 && !queuesTags {
+		a.tags.Add(key)
+	}
+}
+
+// prefetchGroup takes the next group from the run.
 func (b *Broker) prefetchGroup() {
-	a, table, steps, writes := &b.ahead, tablehook.Of(b.table), 0, 0
-	queuesTags := b.tags.Queues()
-	for ; steps < min(groupSize, len(a.later)) && writes < groupWrites; steps++ {
-		s := &a.later[steps]
-		key := &s.Command.Key
-		switch {
-		case s.Command.Kind == wire.KindClose:
-			table.Expect(tablehook.WillClose, key, 0)
-		case s.Command.Kind == wire.KindPosition && s.Command.Gateway:
-			a.readers = append(a.readers, topiclog.Hash(s.Command.Name))
-			if a.logged && b.fates.Awaits() {
-				b.fates.ExpectReader(wire.ReaderOf(*key))
+	a, topics := &b.ahead, b.topicLog.Prefetcher()
+	first, writes, queuesTags := a.prefetched, 0, b.tags.Queues()
+	a.clients, a.guessed = tablehook.Of(b.table), int(a.summaries[first].firstTopic)
+	for end := min(first+groupSize, len(a.steps)); a.prefetched < end && writes < groupWrites; a.prefetched++ {
+		if v := &a.summaries[a.prefetched]; v.plain && queuesTags {
+			a.clients.Expect(tablehook.WillRegister, &v.Credential, flat.Ref(v.Place))
+			for i := 1; i < int(v.Requests); i++ {
+				flat.Fetch(&a.writes[int(v.firstTopic)+i])
 			}
-		case s.WellFormed && s.Submit.Session == 0:
-			table.Expect(tablehook.WillRegister, key, s.ReceiptHint)
-		case s.WellFormed:
-			table.Expect(tablehook.WillRequest, key, 0)
-		}
-		writes += len(s.Submit.Writes)
-		if !s.Ordinary || b.splits.Map != nil || s.Submit.Session == 0 && s.Submit.Tenure != wire.Yield {
-			flat.FetchBytes(s.Command.Name)
-		}
-		if s.WellFormed && s.Submit.AsksTag || len(s.Submit.Writes) > 0 && !queuesTags {
-			a.tags.Add(key)
+			writes += int(v.Requests)
+		} else {
+			a.expect(b, &a.steps[a.prefetched], flat.Ref(v.Place), queuesTags)
+			writes += len(a.steps[a.prefetched].Submit.Writes)
 		}
 	}
-	a.clients = table
-	a.group, a.later, a.guessed = a.later[:steps], a.later[steps:], a.later[0].FirstTopic
-	if a.sure = a.guessed+writes <= len(a.found) && a.numbering == b.topicLog.Prefetcher().Numbering(); a.sure {
+	if a.sure = a.guessed+writes <= len(a.found) && a.numbering == topics.Numbering(); a.sure {
 		a.guesses = append(a.guesses[:0], a.found[a.guessed:][:writes]...)
-		b.topicLog.Prefetcher().Topics(a.guesses)
+		topics.Topics(a.guesses)
 	} else {
 		for i := range writes {
 			flat.FetchBytes(a.writes[a.guessed+i].Topic)
 		}
-		a.guesses = b.topicLog.Prefetcher().Guess(a.guesses[:0], a.topics[a.guessed:][:writes])
+		a.guesses = topics.Guess(a.guesses[:0], a.topics[a.guessed:][:writes])
 	}
-	b.topicLog.Prefetcher().SavedTopics(a.guesses)
+	topics.SavedTopics(a.guesses)
 	b.tags.Prefetch(&a.tags)
 	if slices.Contains(a.guesses, 0) {
-		for i := range a.group {
-			b.topicLog.Prefetcher().Maker(&a.group[i].Command.Key)
+		for i := first; i < a.prefetched; i++ {
+			topics.Maker(&a.steps[i].Command.Key)
 		}
 	}
-	table.Prefetch()
-	// Another core may have decoded the commands.
-	flat.FetchSlice(a.writes[a.guessed:][:writes])
-	flat.FetchSlice(a.later[:min(groupSize, len(a.later))])
-	if len(a.readers) > 0 {
-		b.topicLog.Prefetcher().Positions(a.readers)
+	// Another core may have decoded the commands. The last group says whether steps are needed.
+	end := min(a.prefetched+groupSize, len(a.steps))
+	flat.FetchSlice(a.summaries[a.prefetched:end])
+	a.clients.Prefetch()
+	if a.turned > groupSize/8 {
+		flat.FetchSlice(a.writes[a.guessed:][:writes])
+		flat.FetchSlice(a.steps[a.prefetched:end])
+	}
+	if a.turned = 0; len(a.readers) > 0 {
+		topics.Positions(a.readers)
 		a.readers = a.readers[:0]
-		prefetchConfirmations(&b.fates, b.topicLog.Prefetcher())
+		prefetchConfirmations(&b.fates, topics)
 	}
 }
 

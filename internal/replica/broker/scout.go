@@ -51,7 +51,7 @@ func (b *Broker) scout(a *agenda) {
 		}
 		on := s.on
 		if on {
-			a.scratch.findReceipts(b.table, group)
+			a.scratch.findReceipts(b.table, group, a.summaries[a.scouted:])
 			last := &group[len(group)-1]
 			a.found = scoutTopics(b.topicLog.Prefetcher(), a.found, group, a.topics[len(a.found):last.FirstTopic+len(last.Submit.Writes)])
 			a.scouted += len(group)
@@ -62,17 +62,17 @@ func (b *Broker) scout(a *agenda) {
 	}
 }
 
-func (c *scoutScratch) findReceipts(clients *session.Table, group []apply.Step) {
-	var registering [groupSize]*apply.Step
+func (c *scoutScratch) findReceipts(clients *session.Table, group []apply.Step, summaries []summary) {
+	var registering [groupSize]*summary
 	n := 0
 	for i := range group {
 		if s := &group[i]; s.WellFormed && s.Submit.Session == 0 {
-			registering[n], c.hashes[n], n = s, flat.Hash(&s.Command.Key), n+1
+			registering[n], c.hashes[n], n = &summaries[i], flat.Hash(&s.Command.Key), n+1
 		}
 	}
 	tablehook.Of(clients).ScoutReceipts(c.refs[:], c.hashes[:n])
 	for i, ref := range c.refs[:n] {
-		registering[i].ReceiptHint = ref
+		registering[i].Place = uint32(ref)
 	}
 }
 

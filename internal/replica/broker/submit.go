@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/answer"
@@ -27,22 +28,11 @@ func (b *Broker) submit(out *[]byte) {
 	}
 
 	id, writes := s.Session, len(s.Writes)
-	var r session.Registration
-	if id == 0 {
-		b.registration(&r)
-		var p session.Passed
-		if writes == 1 && !s.AsksTag && b.table.PassOne(&p, w.At, &r, session.Checksum(s.Writes[0].Checksum), func() (uint64, bool) { return b.write(w.At+1, wire.SessionID(w.At), 0) }) {
-			if out != nil {
-				*out = b.answers.Passed(*out, b.table, s, &p)
-			}
-			return
-		}
-	}
 	var o answer.Outcome
 	o.Commit = w.End()
 	switch {
 	case id == 0:
-		b.table.RegisterInto(&o.Admission, w.At, &r)
+		b.table.RegisterInto(&o.Admission, w.At, b.registration(new(session.Registration)))
 		id = o.Admission.Session
 		if id == 0 {
 			writes, o.RefusedFor = 0, b.refusedFor()
@@ -90,20 +80,22 @@ func (b *Broker) write(at wire.Commit, id wire.SessionID, i int) (value uint64, 
 	if ref == 0 {
 		return wire.RefusedTopicLimit, true
 	}
-	offset := b.topicLog.Append(ref, at)
-
-	b.tags.NoteWrite(sessions{b}, write.Tag, at)
-	if write.Tag != 0 {
-		b.entry.Fold(write.Tag, uint64(at))
+	if w.Submit.Session != 0 {
+		id = 0
 	}
+	b.tags.NoteWrite(sessions{b}, &w.Command.Key, write.Tag, at, w.Submit.MQTT != nil)
+	return appendRecord(b, ref, topiclog.DigestMark(b.entry.Format, ref, name), write.Tag, at, id), false
+}
 
-	v := verdict{commit: at, offset: offset}
-	if w.Submit.Session == 0 {
-		v.session = id
+// appendRecord returns the offset of a topic's new record. For mark see topiclog.DigestMark, and for id verdict.session.
+func appendRecord(b *Broker, topic flat.Ref, mark, tag uint64, at wire.Commit, id wire.SessionID) uint64 {
+	offset := b.topicLog.Append(topic, at)
+	if tag != 0 {
+		b.entry.Fold(tag, uint64(at))
 	}
-	b.verdict.add(v)
-	b.entry.Fold(topiclog.DigestMark(b.entry.Format, ref, name)+offset, uint64(at))
-	return offset, false
+	b.verdict.add(verdict{commit: at, offset: offset, session: id})
+	b.entry.Fold(mark+offset, uint64(at))
+	return offset
 }
 
 func (b *Broker) close(out *[]byte) {

@@ -24,7 +24,7 @@ type note struct {
 
 const (
 	// Another goroutine is worth waking for handOverFrom notes, in a table of largeFrom credentials.
-	handOverFrom, largeFrom = 256, 1 << 17
+	handOverFrom, largeFrom = 256, 1 << 16
 	// notesTogether have their memory asked for together.
 	notesTogether = 32
 )

@@ -60,8 +60,8 @@ type writer struct {
 // numbers: about ten minutes at 200,000 writes a second. That spares a frequent writer three cache misses for each write.
 const tagEraBits = 28
 
-// NoteWrite notes a record of the running command's credential. Its tag may be 0.
-func (t *Table) NoteWrite(s Sessions, tag uint64, at wire.Commit) {
+// NoteWrite notes a credential's record, which may be an MQTT message. Its tag may be 0.
+func (t *Table) NoteWrite(s Sessions, key *wire.Key, tag uint64, at wire.Commit, mqtt bool) {
 	early := !t.entry.Format.Has(rule.DatedWriters)
 	if early && tag == 0 {
 		return
@@ -72,7 +72,7 @@ func (t *Table) NoteWrite(s Sessions, tag uint64, at wire.Commit) {
 	}
 	t.notes.queued = append(t.notes.queued, note{})
 	n := &t.notes.queued[len(t.notes.queued)-1]
-	n.key, n.tag, n.commit, n.second, n.mqtt = t.entry.Command.Key, tag, at, t.clock.Second(), t.entry.Submit.MQTT != nil
+	n.key, n.tag, n.commit, n.second, n.mqtt = *key, tag, at, t.clock.Second(), mqtt
 	if !queues {
 		t.notes.queued = t.notes.queued[:0]
 		t.enter(s, n, early)

@@ -2,6 +2,7 @@ package topiclog
 
 import (
 	"maps"
+	"math/bits"
 	"slices"
 	"sort"
 	"time"
@@ -43,18 +44,31 @@ func (s *recordGaps) add(ref flat.Ref, v recordGap, kept wire.Commit) {
 	}
 	s.byTopic[ref] = append(s.byTopic[ref], v)
 	s.count++
-	if s.count < maxRecordGaps {
-		return
+	if s.count >= maxRecordGaps && s.shift < maxShift {
+		s.thin(kept)
 	}
-	for s.count > maxRecordGaps*3/4 && s.shift < maxShift {
+}
+
+// thin first counts, since the least length may have to double twenty times, and each look at the gaps holds up writes for a millisecond.
+func (s *recordGaps) thin(kept wire.Commit) {
+	var atLeast [66]int // by the bits in a gap's length
+	for _, list := range s.byTopic {
+		for _, v := range after(list, kept) {
+			atLeast[bits.Len64(uint64(v.to-v.from))]++
+		}
+	}
+	for n := len(atLeast) - 2; n >= 0; n-- {
+		atLeast[n] += atLeast[n+1]
+	}
+	for s.shift++; atLeast[s.shift+2] > maxRecordGaps*3/4 && s.shift < maxShift; {
 		s.shift++
-		for ref, list := range s.byTopic {
-			var long []recordGap
-			for _, v := range after(list, kept) {
-				if s.long(v) {
-					long = append(long, v)
-				}
-			}
+	}
+	short := func(v recordGap) bool { return !s.long(v) }
+	for ref, list := range s.byTopic {
+		switch long := after(list, kept); {
+		case slices.ContainsFunc(long, short):
+			s.replace(ref, list, slices.DeleteFunc(slices.Clone(long), short))
+		case len(long) < len(list):
 			s.replace(ref, list, long)
 		}
 	}

@@ -102,9 +102,9 @@ func (p Prefetcher) Guess(guesses []flat.Ref, hashes []uint64) []flat.Ref {
 	return p.topics.prefetch(guesses, hashes)
 }
 
-// IsNamed reports whether a guess is right.
+// IsNamed reports whether a guess, which may be any number, is right.
 func (p Prefetcher) IsNamed(guess flat.Ref, name []byte) bool {
-	return guess != 0 && bytes.Equal(p.topics.name(guess), name)
+	return guess != 0 && int(guess) <= p.topics.slots && len(name) > 0 && bytes.Equal(p.topics.name(guess), name)
 }
 
 // Topics asks for some topics, which will be changed. A number may be 0.

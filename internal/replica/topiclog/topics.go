@@ -104,12 +104,9 @@ func (t *topics) remove(ref flat.Ref) {
 }
 
 // TopicFor returns the topic of the running command's write, or 0 if it is new
-// and there is no room for it. It tries guess first, which may be any number.
-func (st *State) TopicFor(name []byte, guess flat.Ref) flat.Ref {
+// and there is no room for it.
+func (st *State) TopicFor(name []byte) flat.Ref {
 	t := &st.topics
-	if guess != 0 && int(guess) <= t.slots && len(name) > 0 && bytes.Equal(t.name(guess), name) {
-		return guess
-	}
 	if ref := t.find(name); ref != 0 || !st.mayMakeTopic() {
 		return ref
 	}

@@ -16,7 +16,7 @@ const (
 	LaneApply              // the state machine
 	LaneRead               // reads for peers and for replay
 	LaneBulk               // checkpoints, repair, trimming
-	LaneDecode             // entries that wait for LaneApply
+	LaneDecode             // entries that wait for LaneApply; a host may run its jobs in parallel
 	Lanes                  // how many there are
 )
 
@@ -40,8 +40,8 @@ type Machine interface {
 	// Apply runs a committed entry, of any kind, on LaneApply. The tag is what
 	// Propose was given, if this process proposed this very entry, or nil.
 	Apply(e Entry, tag any)
-	// DecodeAhead is shown, on LaneDecode, some of the entries that wait for Apply.
-	// It may run before, during or after theirs, and must change nothing but their speed.
+	// DecodeAhead is shown, on LaneDecode, some of the entries that wait for Apply, and some proposals that may never be committed.
+	// It may run before, during or after theirs, and beside itself, and must change nothing but their speed.
 	DecodeAhead(e *Entry)
 	// Summary describes the state, on LaneApply. Replicas compare digests.
 	// No commit number at or below floor will be read again.

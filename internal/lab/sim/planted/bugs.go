@@ -268,7 +268,7 @@ var bugs = append(clockBugs, []bug{
 	},
 	{
 		"the last tag is that of a refused write", "internal/replica/broker/submit.go",
-		"		return refusal, true\n", "		b.tags.NoteWrite(sessions{b}, write.Tag, at)\n		return refusal, true\n",
+		"		return refusal, true\n", "		b.tags.NoteWrite(sessions{b}, &w.Command.Key, write.Tag, at, false)\n		return refusal, true\n",
 	},
 	{
 		"a checkpoint is replaced while a peer fetches it", "internal/replica/vsr/checkpoint.go",
@@ -357,7 +357,7 @@ var bugs = append(clockBugs, []bug{
 	},
 	{
 		"a yielded session's receipt does not hold off its credential", "session/register.go",
-		"		idle = t.unusedFor(r, m.lastUse, m.usedAt)\n", "",
+		"		idle = t.unusedFor(r.Priority, m.lastUse, m.usedAt)\n", "",
 	},
 	{
 		"a protected receipt is forgotten", "session/protect.go",

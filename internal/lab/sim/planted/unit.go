@@ -2,11 +2,25 @@ package main
 
 // unitBugs gives the test for each bug that the simulator is not relied on to catch.
 var unitBugs = map[bug][]string{
-	{"in place: the quick way takes a queued protection", "session/oneoff.go", "m.protection == queued || ", ""}:                                           quickWayTest,
-	{"in place: the quick way leaves pieces of replies", "session/oneoff.go", "m.replies > 1 || ", ""}:                                                     quickWayTest,
-	{"in place: the quick way strands no session", "session/oneoff.go", "m.replies == 1 && writerOf(last) != writer", "false && writerOf(last) != writer"}: quickWayTest,
-	{"in place: the quick way overlooks a spilled voucher", "session/oneoff.go", " || t.spilled.Len() > 0", ""}:                                            quickWayTest,
-	{"in place: the quick way overlooks an empty session", "session/oneoff.go", " || m.latest != m.kept[0].id", ""}:                                        quickWayTest,
+	{"in place: the quick way takes a queued protection", "session/oneoff.go", "m.protection == queued || ", ""}:                                          quickWayTest,
+	{"in place: the quick way leaves pieces of replies", "session/oneoff.go", "m.hasPieces() || ", ""}:                                                    quickWayTest,
+	{"in place: the quick way strands no session", "session/oneoff.go", "m.replies > 0 && writerOf(last) != writer", "false && writerOf(last) != writer"}: quickWayTest,
+	{"summaries: a revoked sender passes", summaries, " || v.heard < b.revocations.Newest() && b.revocations.SenderMayBeRevoked()", ""}:                   summariesTest,
+	{"summaries: another group's gateway passes", summaries, "b.splits.DisownsHashed(v.name, &v.Credential) || ", ""}:                                     summariesTest,
+	{"summaries: another history's since passes", summaries, " || b.lineage.Skips().Holds(v.Since)", ""}:                                                  summariesTest,
+	{"summaries: a late write passes", summaries, "m.Writes[i].Deadline == 0 && ", ""}:                                                                    summariesTest,
+	{"summaries: a denied write passes", summaries, " && c.Denied == 0", ""}:                                                                              summariesTest,
+	{"summaries: two topics are taken for one", summaries, "(i == 0 || ", "(i >= 0 || "}:                                                                  summariesTest,
+	{"tags: a reader overlooks queued notes", "internal/replica/tags/tags.go", "wire.LastTag {\n	t.settle()\n", "wire.LastTag {\n"}:                       notesTest,
+	{"tags: a checkpoint lacks the last notes' digest", "internal/replica/tags/tags.go", "t.notes.lastDigest = d.Word()", "d.Word()"}:                     notesTest,
+	{"agendas: a replaced entry's is used", "internal/replica/broker/agenda.go", " && a.sum == e.Sum", ""}:                                                unitTest("replica/broker", "TestDecodingAheadChangesNothing"),
+	{"in place: the quick way overlooks a slot", "session/oneoff.go", "m.live || ", ""}:                                                                   quickWayTest,
+	{"in place: the quick way overlooks a bar", "session/oneoff.go", "|| t.mayHaveBars &&", "|| false &&"}:                                                quickWayTest,
+	{"in place: the quick way takes a since that is ahead", "session/oneoff.go", "r.Since >= at ||", "r.Since > at ||"}:                                   quickWayTest,
+	{"in place: the quick way takes an outdated since", "session/oneoff.go", "ID(r.Since) >= max(m.latest, m.horizon) && ", ""}:                           quickWayTest,
+	{"in place: the quick way does not wait for a receipt's client", "session/oneoff.go", " || promised && t.unusedFor", " || false && t.unusedFor"}:      quickWayTest,
+	{"in place: the quick way overlooks a spilled voucher", "session/oneoff.go", " || t.spilled.Len() > 0", ""}:                                           quickWayTest,
+	{"in place: the quick way overlooks an empty session", "session/oneoff.go", " || m.latest != m.kept[0].id", ""}:                                       quickWayTest,
 
 	// A second rule refuses such a reader's first read, so only the words of the refusal change. groupBugs has a form that passes both.
 	{"groups: a choice among too few groups is not refused at once", edgeMerging, "case int(m.Count) != c.groupCount():", "case int(m.Count) > c.groupCount():"}: unitTest(
@@ -36,4 +50,11 @@ var unitBugs = map[bug][]string{
 	},
 }
 
-var quickWayTest = unitTest("replica/answer", "TestPassOneGivesTheAnswersAndStateOfTheGeneralWay")
+const summaries = "internal/replica/broker/summary.go"
+
+var (
+	summariesTest = unitTest("replica/broker", "TestSummariesGiveTheResultOfSteps")
+	notesTest     = unitTest("replica/broker", "TestNobodyCanTellThatTagsAreNotedLater")
+)
+
+var quickWayTest = unitTest("replica/answer", "TestPassGivesTheAnswersAndStateOfTheGeneralWay")
