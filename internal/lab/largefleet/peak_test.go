@@ -6,10 +6,13 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"os"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,15 +34,22 @@ var (
 // peakWindow is how many batches each link may have unanswered.
 const peakWindow = 24
 
+// A peak that is longer than longPeak is reported in peakParts.
+const longPeak, peakParts = 30 * time.Second, 20
+
 // BenchmarkPeak has every meter write once to a group of real replicas, and then offers -rate one-off writes a second.
 // A write's wait counts from when it fell due. Every answer is checked, and so is the number of writes that each replica has applied.
+// With -budget, a consumer's position follows the writes, so that the log is deleted as it grows and a peak can be long.
 func BenchmarkPeak(b *testing.B) {
 	if least := 20 * links * peakWindow * entryCommands; *gateways < least {
 		b.Fatalf("with fewer than %d gateways, one could write again before its last write is answered", least)
 	}
-	g := startGroup(b, local.Options{Binary: *executable, Replicas: *replicas, DiskBudget: 100 * config.GiB})
+	g := startGroup(b, local.Options{Binary: *executable, Replicas: *replicas, DiskBudget: cmp.Or(config.Size(*budgetMiB<<20), 100*config.GiB)})
 	defer func(share float64) { *listening = share }(*listening)
 	*listening = 0 // these meters follow no commands
+	if *budgetMiB != 0 {
+		defer g.keepBilling()()
+	}
 	g.run(stage{share: 1, do: (*meters).appendReading})
 
 	primary := g.primary().Index
@@ -59,6 +69,14 @@ func BenchmarkPeak(b *testing.B) {
 		l.meters, l.start, l.phase = g.parts[i], start, float64(i)/links
 		running.Go(l.run)
 	}
+	var memory []uint64
+	running.Go(func() error {
+		for due := *peakLength / peakParts; due <= *peakLength; due += *peakLength / peakParts {
+			time.Sleep(due - time.Since(start))
+			memory = append(memory, g.Replicas[primary].Usage().PeakMemory>>20)
+		}
+		return nil
+	})
 	if err := running.Wait(); err != nil {
 		b.Fatal(err)
 	}
@@ -73,6 +91,34 @@ func BenchmarkPeak(b *testing.B) {
 		b.Fatal(err)
 	}
 	reportPeak(b, all[:], took, before, after)
+	if *peakLength > longPeak {
+		b.Logf("the primary's peak memory after each part was %v MiB", memory)
+	}
+}
+
+// keepBilling opens a consumer's position, and advances it ten times a second until stop is called.
+func (g *group) keepBilling() (stop func()) {
+	var l link
+	l.dial(g)
+	commit := func(op wire.PositionOp, through wire.Commit) {
+		l.commands++
+		l.waiting = []*wire.Batch{{ID: uint64(l.commands), Control: true, Commands: appendBilling(nil, op, through, max(through, l.heard))}}
+		l.send(l.waiting[0])
+		l.receive(g)
+	}
+	commit(wire.PositionOpen, 0)
+	var stopped atomic.Bool
+	var running sync.WaitGroup
+	running.Go(func() {
+		for ; !stopped.Load(); time.Sleep(100 * time.Millisecond) {
+			commit(wire.PositionAdvance, wire.Commit(g.primary().Commit))
+		}
+	})
+	return func() {
+		stopped.Store(true)
+		running.Wait()
+		_ = l.conn.Close()
+	}
 }
 
 // A peakLink sends batches on a schedule, whether or not earlier ones have been answered.
@@ -194,13 +240,18 @@ func (l *peakLink) check(frame wire.Frame, batch *sentBatch) error {
 }
 
 func distinctCommits(all []peakLink) error {
-	var commits []wire.Commit
+	low, high := wire.Commit(math.MaxUint64), wire.Commit(0)
 	for i := range all {
-		commits = append(commits, all[i].commits...)
+		low, high = min(low, slices.Min(all[i].commits)), max(high, slices.Max(all[i].commits))
 	}
-	slices.Sort(commits)
-	if writes, distinct := len(commits), len(slices.Compact(commits)); distinct != writes {
-		return fmt.Errorf("%d writes were given %d commit numbers", writes, distinct)
+	given := make([]bool, high-low+1)
+	for i := range all {
+		for _, commit := range all[i].commits {
+			if given[commit-low] {
+				return fmt.Errorf("two writes were given commit number %d", commit)
+			}
+			given[commit-low] = true
+		}
 	}
 	return nil
 }
@@ -271,6 +322,15 @@ func reportPeak(b *testing.B, all []peakLink, took time.Duration, before, after 
 		if slices.Sort(waits); len(waits) > 0 {
 			p99s = append(p99s, waits[len(waits)*99/100].Milliseconds())
 		}
+	}
+	if *peakLength > longPeak {
+		b.Logf("half of the seconds had a p99 of at most %d ms, and nine in ten of %d; each figure below is the worst of a part",
+			slices.Sorted(slices.Values(p99s))[len(p99s)/2], slices.Sorted(slices.Values(p99s))[len(p99s)*9/10])
+		var worst []int64
+		for part := range slices.Chunk(p99s, (len(p99s)+peakParts-1)/peakParts) {
+			worst = append(worst, slices.Max(part))
+		}
+		p99s = worst
 	}
 	var costs []float64
 	var unsaved []uint64
