@@ -42,7 +42,7 @@ func (o *oracle) ownerOf(name string) *oracle {
 
 // disowns reports whether a logged command is of a gateway that another group owns. It must then have had no effect and no answer.
 func (o *oracle) disowns(e vsr.Entry, cmd *wire.Command, answer wire.Frame) bool {
-	ofSession := cmd.Kind == wire.KindClose || cmd.DecodeSubmit(new(wire.Submit)) == nil
+	ofSession := cmd.Kind == wire.KindClose || cmd.Kind == wire.KindSubmit && cmd.DecodeSubmit(new(wire.Submit)) == nil
 	if o.ownerOf(string(cmd.Name)) == o || !ofSession {
 		return false
 	}
