@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -170,9 +171,14 @@ func TestPacingLosesNoWakeUpAndPutsTheSenderOff(t *testing.T) {
 			w.runFor(200 * ms)
 		}
 		w.runFor(300 * ms)
-		last := c.orders[len(c.orders)-1].recipients[valveCount-1]
-		w.expect(last.commit == 0, "the control room was put off")
-		w.until("the last command is heard", func() bool { return last.had })
+		var putOff []*recipient // which of the waiting parts goes next is chance
+		for _, o := range c.orders {
+			putOff = append(putOff, slices.DeleteFunc(slices.Clone(o.recipients), func(r *recipient) bool { return r.commit != 0 })...)
+		}
+		w.expect(len(putOff) >= len(c.orders)*valveCount/2, "the control room was put off")
+		for _, r := range putOff {
+			w.until("each command that was put off is heard", func() bool { return r.had })
+		}
 	})
 }
 
