@@ -14,9 +14,8 @@ const maxApplyJobs = 8
 // savedUpShare is the part of a chunk that is always worth a job.
 const savedUpShare = 4
 
-// decodedShare is the part of a chunk that is worth waking another goroutine to decode, and proposedShare
-// the part of it from which that is done even if the entry need not wait to be applied.
-const decodedShare, proposedShare = 256, 32
+// decodedShare is the part of a chunk that is worth waking another goroutine to decode.
+const decodedShare = 256
 
 // An applier feeds committed entries to the state machine.
 type applier struct {
@@ -163,7 +162,7 @@ func (r *Replica) applyEntries(entries []Entry, tags []any) {
 // decodeProposed uses the time in which a proposal is replicated. One that is far from being applied is left to decodeWaiting.
 func (r *Replica) decodeProposed(e Entry) {
 	finished := r.applier.finished
-	if e.Size() > r.cfg.ChunkBytes/proposedShare && r.log.holds(finished+1) && r.log.bytesAfter(finished) <= maxApplyJobs*int64(r.cfg.ChunkBytes)/2 {
+	if e.Size() >= r.cfg.DecodeProposedBytes && r.log.holds(finished+1) && r.log.bytesAfter(finished) <= maxApplyJobs*int64(r.cfg.ChunkBytes)/2 {
 		r.log.at(e.Op).decoded = r.decodeAhead([]Entry{e})
 	}
 }

@@ -33,6 +33,8 @@ type Config struct {
 	TailBytes int64
 	// ChunkBytes is how much one fetch or read moves; 2 MiB, which is the most.
 	ChunkBytes int
+	// DecodeProposedBytes is the size from which a proposal is worth decoding while it is replicated; 64 KiB.
+	DecodeProposedBytes int
 	// CheckpointBytes of log are applied between checkpoints; 256 MiB.
 	CheckpointBytes int64
 	// After a large checkpoint they are further apart, up to MostCheckpointBytes.
@@ -77,6 +79,7 @@ func (c Config) withDefaults() Config {
 	c.PipelineBytes = cmp.Or(c.PipelineBytes, 32<<20)
 	c.PipelineEntries = cmp.Or(c.PipelineEntries, 256)
 	c.TailBytes = cmp.Or(c.TailBytes, 16<<20)
+	c.DecodeProposedBytes = cmp.Or(c.DecodeProposedBytes, 64<<10)
 	c.ChunkBytes = min(cmp.Or(c.ChunkBytes, MaxChunkBytes), MaxChunkBytes)
 	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, 256<<20)
 	c.Scrub = cmp.Or(c.Scrub, 250*time.Millisecond)

@@ -13,7 +13,7 @@ var unitBugs = map[bug][]string{
 	{"summaries: two topics are taken for one", summaries, "(i == 0 || ", "(i >= 0 || "}:                                                                  summariesTest,
 	{"tags: a reader overlooks queued notes", "internal/replica/tags/tags.go", "wire.LastTag {\n	t.settle()\n", "wire.LastTag {\n"}:                       notesTest,
 	{"tags: a checkpoint lacks the last notes' digest", "internal/replica/tags/tags.go", "t.notes.lastDigest = d.Word()", "d.Word()"}:                     notesTest,
-	{"agendas: a replaced entry's is used", "internal/replica/broker/agenda.go", " && a.sum == e.Sum", ""}:                                                unitTest("replica/broker", "TestDecodingAheadChangesNothing"),
+	{"agendas: a replaced entry's is used", "internal/replica/broker/agenda.go", " && a.sum == e.Sum", ""}:                                                unitTest("lab/sim", "TestSeedsThatDecodeEveryProposal"),
 	{"in place: the quick way overlooks a slot", "session/oneoff.go", "m.live || ", ""}:                                                                   quickWayTest,
 	{"in place: the quick way overlooks a bar", "session/oneoff.go", "|| t.mayHaveBars &&", "|| false &&"}:                                                quickWayTest,
 	{"in place: the quick way takes a since that is ahead", "session/oneoff.go", "r.Since >= at ||", "r.Since > at ||"}:                                   quickWayTest,
