@@ -189,17 +189,21 @@ func (s *scanner) serveTogether(batch []*read) {
 	for i, r := range batch {
 		queries[i] = &r.Query
 	}
-	// Only a read that comes alone is likely to fill a large buffer.
-	var buf *[]byte
-	if len(batch) == 1 && batch[0].room() >= largeFrame {
-		buf = frames.Get()
-		batch[0].Frame = *buf
+	// Only a read that comes alone, or an edge's feed, is likely to fill a large buffer.
+	buffers := make([]*[]byte, len(batch))
+	for i, r := range batch {
+		if (len(batch) == 1 || r.kind == wire.TypeTail) && r.room() >= largeFrame {
+			buffers[i] = frames.Get()
+			r.Frame = *buffers[i]
+		}
 	}
 	_ = s.reader.Serve(queries...) // an error comes with frames that say retry_later
 	s.freeBuffers()
-	if r := batch[0]; buf != nil && len(r.Frame) < largeFrame {
-		*buf, r.Frame = r.Frame, append(*spare.Sized(len(r.Frame)), r.Frame...)
-		frames.Put(buf)
+	for i, r := range batch {
+		if buf := buffers[i]; buf != nil && len(r.Frame) < largeFrame {
+			*buf, r.Frame = r.Frame, append(*spare.Sized(len(r.Frame)), r.Frame...)
+			frames.Put(buf)
+		}
 	}
 }
 
