@@ -15,6 +15,9 @@ const (
 	// A record's life counts from the registration, less what two clocks may have drifted since. So that it loses
 	// no more than about a hundredth, a record is brought only if it will last for one part in lifeParts of that time.
 	lifeParts = 8
+	// A fleet command's permit tells the log that its gateway may have had it. That gateway may have lost power hours ago, so
+	// one is brought only within freshLead of the registration. A wire.Collect may wait as long for its permit.
+	freshLead = longestJudging
 )
 
 // A Bringer is a Waker that can send a record. Its methods must neither block nor call the Core.
@@ -38,10 +41,12 @@ type lead struct {
 	core         *Core
 	registeredAt time.Duration
 	oneGroup     bool
+	fresh        bool // it was, when its read began
 
 	// Of the record that it is owed.
 	bytes  int
 	expiry uint64
+	fleet  bool
 }
 
 // endLead leaves a listener only ordinary wake-ups.
@@ -58,6 +63,9 @@ func (c *Core) bring(l *registered) bool {
 		return false
 	}
 	waited := c.now - own.registeredAt
+	if own.fresh = waited <= freshLead; own.fleet && !own.fresh {
+		return false
+	}
 	if own.expiry != 0 && own.expiry < c.expiry.earliest(c.now)+uint64(waited.Milliseconds())/lifeParts || !own.MayBring(own.bytes) {
 		return false
 	}

@@ -62,6 +62,20 @@ func TestALeadIsBroughtOneCommandOnceTheLogPermitsAndIsThenWokenUntilItRegisters
 	}
 }
 
+func TestNoPermitIsAskedForAGatewayThatMayHaveLostPowerSinceItRegistered(t *testing.T) {
+	for _, foreseen := range []bool{true, false} {
+		w := newWorld(t)
+		a := w.await(0)
+		w.pass(freshLead)
+		if w.fleetCommand("a", 0); !foreseen { // the read finds another record than the one that it was begun for
+			w.core.bring(w.core.listeners.find(1, 0))
+		}
+		if w.pass(10 * tick); w.handOver.Len() > 0 || len(a.brought) > 0 || len(a.news) != 2 || w.core.Stats().HeldBytes != 0 {
+			t.Errorf("the edge asks for %d permits, and gives it %+v and %+v", w.handOver.Len(), a.brought, a.news)
+		}
+	}
+}
+
 func TestABroughtCommandsLifeCountsFromTheRegistrationAndAShortOneIsNotBrought(t *testing.T) {
 	const waited = 100 * time.Second
 	for life, brought := range map[time.Duration]int{time.Minute: 1, 10 * time.Second: 0} {

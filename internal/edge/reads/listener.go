@@ -167,7 +167,7 @@ func (c *Core) wakeListeners(s *stem, prefix []byte, r *wire.Record) {
 				c.listeners.stopWaiting(l) // or else each record of a prefix that a fleet shares would visit all of that
 			}
 			if l.lead != nil && !l.owed {
-				l.lead.bytes, l.lead.expiry = r.StampedSize(), r.Expiry
+				l.lead.bytes, l.lead.expiry, l.lead.fleet = r.StampedSize(), r.Expiry, r.IsFleetCommand()
 			}
 			c.oweWakeUp(l, wire.News{Result: wire.OK, Newest: r.Commit, Seen: true}, flowOf(r))
 		}

@@ -42,7 +42,10 @@ func (c *Core) applyForPermits(r *reader, a *Answer) bool {
 	c.dropUnmatchedCommands(r, a)
 	p, needs := &c.permits, 0
 	eachRecord(a, func(record *wire.Record) { needs += int(wire.Flag(record.IsFleetCommand(), 1)) })
-	if needs > 0 {
+	if own, _ := a.client.sink.(*lead); needs > 0 && own != nil && !own.fresh { // the record that it was owed is gone
+		c.giveUpJudging(r, a)
+		a.release()
+	} else if needs > 0 {
 		own := &applicant{answer: a, reader: r, needs: needs}
 		p.waiting, a.unjudged = append(p.waiting, own), true
 		p.apply(own)

@@ -188,9 +188,11 @@ func TestACommandIsBroughtByOneEdgeAndTheOthersAreToldSo(t *testing.T) {
 	p.Edges, p.ClockRate = 3, 1
 	script(t, p, func(w *World, _ []*machine) {
 		c := w.sleepingValves()
+		c.requireHeardWithin(time.Second)
+		w.expect(w.Paths["sleep: a command is brought"] == 0, "no valve that had been silent for seconds was brought a fleet command")
 		for range 3 {
 			brought, told := w.Paths["sleep: a command is brought"], w.Paths["sleep: a standby is told"]
-			c.requireHeardWithin(2 * time.Second)
+			c.requireHeardWithin(time.Second)
 			w.expect(w.Paths["sleep: a command is brought"] == brought+3, "each valve that registers was brought its command")
 			w.expect(w.Paths["sleep: a standby is told"] == told+2, "the valve that is woken by UDP told its other two edges")
 		}

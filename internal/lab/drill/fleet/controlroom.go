@@ -19,6 +19,8 @@ import (
 const (
 	// wellBefore is how long before its expiry a confirmation must be stored to count as a delivery.
 	wellBefore = 2*time.Second + clockSlack
+	// lingering is how long an edge may go on serving the read of a gateway that has lost power, since it may be frozen.
+	lingering = time.Minute
 )
 
 // A controlRoom sends and cancels fleet commands. Its gateways tell it what they see, and at the end it
@@ -60,19 +62,11 @@ func newControlRoom(shard *Shard, spec *scenario.Orders, index int, names []stri
 	}
 	c := &controlRoom{shard: shard, spec: spec, names: names, orders: map[string]*order{}, offSince: make([]time.Duration, len(names))}
 	for i := range c.offSince {
-		c.offSince[i] = -c.lingering()
+		c.offSince[i] = -lingering
 	}
 	c.result.Fates = map[string]int{}
 	c.commander, err = client.NewCommander(client.CommanderConfig{Edges: shard.edges, Credential: credential})
 	return c, err
-}
-
-// lingering returns how long an edge may go on serving the read of a gateway that has lost power: it may be frozen, or have its wire.Await.
-func (c *controlRoom) lingering() time.Duration {
-	if c.spec.Short {
-		return wire.MaxListen
-	}
-	return time.Minute
 }
 
 // start sends the scenario's commands in the background.
@@ -86,7 +80,7 @@ func (c *controlRoom) start(ctx context.Context) {
 			c.mu.Lock()
 			c.orders[id] = o
 			for i, now := 0, c.shard.now(); i < len(o.seen); i++ {
-				o.seen[i].Asked = c.offSince[i] > now-c.lingering()
+				o.seen[i].Asked = c.offSince[i] > now-lingering
 			}
 			c.mu.Unlock()
 			c.calls.Go(func() { c.send(ctx, id, o) })
