@@ -320,7 +320,7 @@ func (c *Core) Tick(now time.Duration, cluster Cluster) {
 	c.reviewStems()
 	c.tendListeners(cluster.Revoked)
 	c.releaseStandbys()
-	c.reviewWakeRate()
+	c.wakeRate.review(now)
 	c.proof.wanted = c.proof.wanted || c.wakeQueue.count > 0 // the rate goes by its trips
 	c.watchFeed()
 	c.watchScans()

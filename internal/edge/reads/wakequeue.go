@@ -116,12 +116,6 @@ func (q *wakeQueue) next() sleeping {
 	}
 }
 
-// pace returns how many leave the queue in a second while so many are sent, and how long all take.
-func (q *wakeQueue) pace(sent float64) (rate float64, takes time.Duration) {
-	rate = sent / (1 - min(q.needless, mostNeedless))
-	return rate, time.Duration(float64(q.count) / rate * float64(time.Second))
-}
-
 // sendWakeUps sends as many as the rate allows.
 func (c *Core) sendWakeUps() {
 	for q := &c.wakeQueue; q.count > 0 && c.wakeRate.allows(c.now); {
@@ -135,8 +129,8 @@ func (c *Core) sendWakeUps() {
 
 // Backlog describes the wake-ups that wait. The host gives it to the edge's own core after each Tick.
 func (c *Core) Backlog() Backlog {
-	var b Backlog
-	b.Rate, b.Takes = c.wakeQueue.pace(c.wakeRate.perSecond)
+	b := Backlog{Rate: c.wakeRate.perSecond / (1 - min(c.wakeQueue.needless, mostNeedless))}
+	b.Takes = time.Duration(float64(c.wakeQueue.count) / b.Rate * float64(time.Second))
 	if c.stems.watched.Len() > 0 { // what the feed has yet to bring waits too, but a feed that is down must stop no sender
 		b.Takes += min(c.now-c.stems.currentAt, LongBacklog*3/4)
 		b.Watching = true

@@ -16,9 +16,6 @@ const (
 	tripSlack, promptShare = 25 * time.Millisecond, 0.5
 	// Between sites and on shared machines, trips vary by themselves. So the slack grows by jitterParts of that, up to a usual trip.
 	jitterParts = 6
-	// Edges share the primary, and none knows the others' queues. So that the one whose gateways have waited longest gets the most, the slack
-	// is multiplied by the queue's share of LongBacklog, within these bounds. Others' queues then grow, and hold back their senders too.
-	leastUrgency, mostUrgency = 0.6, 1.6
 	// What is usual is a mean over about so many reviews.
 	usualReviews = 8
 	// Gateways answer only after a round trip, so trips show the rate of up to echoReviews ago. Late ones in two
@@ -47,7 +44,6 @@ type wakeRate struct {
 	past        [echoReviews]float64 // perSecond after the last reviews, oldest first
 	growth      float64
 	safe        float64 // see safeShare
-	urgency     float64 // see leastUrgency
 	lateness    float64 // of the last review's trips, as a multiple of their slack
 	credit      float64 // wake-ups
 	creditedAt  time.Duration
@@ -62,7 +58,7 @@ type wakeRate struct {
 
 func newWakeRate(most float64) wakeRate {
 	first := min(firstWakeRate, most)
-	w := wakeRate{first: first, most: most, perSecond: first, growth: mostGrowth, urgency: 1, credit: 1 + first*wakeBurst.Seconds()}
+	w := wakeRate{first: first, most: most, perSecond: first, growth: mostGrowth, credit: 1 + first*wakeBurst.Seconds()}
 	for i := range w.past {
 		w.past[i] = first
 	}
@@ -98,7 +94,7 @@ func (w *wakeRate) review(now time.Duration) {
 		w.onTimeAt = now
 	}
 	blameless := !w.limited || now-w.onTimeAt > drainTime
-	w.lateness = max(w.barriers.review(now, blameless, jitter), w.permits.review(now, blameless, jitter)) / w.urgency
+	w.lateness = max(w.barriers.review(now, blameless, jitter), w.permits.review(now, blameless, jitter))
 	if now < w.fullUntil {
 		w.lateness = max(w.lateness, fullLateness)
 	}
@@ -122,12 +118,6 @@ func (w *wakeRate) review(now time.Duration) {
 	}
 	copy(w.past[:], w.past[1:])
 	w.past[echoReviews-1], w.reviewAt, w.limited = w.perSecond, now+rateReview, false
-}
-
-func (c *Core) reviewWakeRate() {
-	_, takes := c.wakeQueue.pace(c.wakeRate.perSecond)
-	c.wakeRate.urgency = min(max(float64(takes)/float64(LongBacklog), leastUrgency), mostUrgency)
-	c.wakeRate.review(c.now)
 }
 
 // InterfaceFull reports that the edge's replies have had to wait for its network interface.
