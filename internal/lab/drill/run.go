@@ -121,6 +121,9 @@ func (r *runner) play(ctx context.Context) (_ []*record.Record, err error) {
 		err = errors.Join(err, killed, r.own.Close())
 	}()
 	r.cluster = r.own.Config
+	if err := r.holdCommands(ctx); err != nil {
+		return nil, fmt.Errorf("telling the cluster of its listeners: %w", err)
+	}
 	return r.playParts(ctx)
 }
 

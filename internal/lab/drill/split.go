@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"corvale.example/harrowgate/internal/lab/drill/fleet"
 	"corvale.example/harrowgate/internal/lab/drill/record"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/scenario"
@@ -38,6 +39,15 @@ func (p *Plan) checkSplits() error {
 		return errors.New("in a run with a split, all listeners must be gateways")
 	}
 	return nil
+}
+
+// holdCommands tells the cluster which gateways follow commands, as issuing their certificates would, if a split will leave
+// the first group to commands alone. That group then knows of the fleet, whose size sets its limit on topics, only by those holds.
+func (r *runner) holdCommands(ctx context.Context) error {
+	if !slices.ContainsFunc(r.splits(), func(e scenario.Event) bool { return e.All }) {
+		return nil
+	}
+	return r.own.Groups[0].Hold(ctx, fleet.Followers(r.Scenario, r.lastMap(r.cluster).Count()))
 }
 
 // lastMap returns which group will own each gateway at the end of the run. The splits that are yet to come have no commit numbers.

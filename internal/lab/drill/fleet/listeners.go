@@ -17,6 +17,7 @@ import (
 	"corvale.example/harrowgate/internal/lab/drill/link"
 	"corvale.example/harrowgate/internal/lab/drill/record"
 	"corvale.example/harrowgate/internal/lab/scenario"
+	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -60,6 +61,23 @@ func follows(s *scenario.Scenario, id scenario.ID) []string {
 		}
 	}
 	return nil
+}
+
+// Followers lists the gateways that follow commands, for a cluster of so many groups.
+func Followers(s *scenario.Scenario, logs int) (all []admin.Follower) {
+	for _, l := range s.Listeners {
+		for i := 0; l.Gateways >= 0 && i < s.Groups[l.Gateways].Count; i++ {
+			id := scenario.NewID(l.Gateways, 0, i)
+			all = append(all, admin.Follower{Name: CredentialName(s, id, logs), Issued: 1, Follow: follows(s, id)})
+		}
+	}
+	for _, o := range s.Orders {
+		for i := range o.Count {
+			who := valveIdentity(o.Gateway(i))
+			all = append(all, admin.Follower{Name: who.Name, Issued: 1, Follow: who.Follow})
+		}
+	}
+	return all
 }
 
 // newAudience must follow the issuing of the gateways' credentials.
