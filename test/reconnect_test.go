@@ -21,7 +21,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
-var listenerCount = flag.Int("listeners", 15_000, "gateways that listen in BenchmarkListeners")
+var listenerCount = flag.Int("listeners", 15_000, "gateways that listen in BenchmarkListeners and BenchmarkBroadcastByConnections")
 
 // listenersOf, in its environment, makes the test binary the listeners of a cluster's folder.
 const listenersOf = "HARROWGATE_TEST_LISTENERS"
