@@ -213,7 +213,7 @@ class Machine:
     def play(self, start: int) -> None:
         if busy := [name for name, _, _ in self.parts() if self.running(name)]:
             sys.exit(f"{busy[0]} of the last run has not ended")
-        for record in self.records.iterdir():
+        for record in self.records.glob("*.json.gz"):
             record.unlink()
         with open(self.work / "start", "w") as file:
             file.write(str(start))
