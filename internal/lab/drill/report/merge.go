@@ -143,8 +143,12 @@ func (r *Report) mergeTraffic(set *record.Set) {
 
 // addGaps finds the longest times for which any one log did not grow.
 func (r *Report) addGaps(set *record.Set) {
-	for log := range set.Observers() {
-		r.addGapsOf(set, log)
+	for log, o := range set.Observers() {
+		// A log to which nobody writes, such as one for commands alone, does not stand still.
+		idle := r.Writes.failed() == 0 && !slices.ContainsFunc(o.Groups, func(s record.Sequence) bool { return s.Count > 0 })
+		if !idle {
+			r.addGapsOf(set, log)
+		}
 	}
 }
 

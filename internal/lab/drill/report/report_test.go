@@ -107,6 +107,24 @@ func TestTimelineShowsTheLongestGapInItsSecond(t *testing.T) {
 	}
 }
 
+func TestALogToWhichNobodyWroteHasNoGap(t *testing.T) {
+	set := golden(t)
+	for _, shard := range set.Shards {
+		shard.Frontiers, shard.Frontier, shard.Acked = []record.Frontier{shard.Frontier, {}}, record.Frontier{}, nil
+	}
+	set.Logs = []*record.Observer{set.Observer}
+	want := &Report{Duration: set.Scenario.Duration, Warmup: set.Scenario.Warmup}
+	want.addGaps(set)
+
+	set.Logs = append(set.Logs, &record.Observer{Groups: make([]record.Sequence, len(set.Scenario.Groups))})
+	for _, pending := range []uint64{0, 1} {
+		r := &Report{Duration: want.Duration, Warmup: want.Warmup, Writes: Writes{Pending: pending}}
+		if r.addGaps(set); (r.LongestGap > want.LongestGap) != (pending > 0) {
+			t.Errorf("with %d writes pending the longest gap is %v, and that of the busy log %v", pending, r.LongestGap, want.LongestGap)
+		}
+	}
+}
+
 func TestInfiniteIsNull(t *testing.T) {
 	set := golden(t)
 	group := &set.Shards[0].Groups[0]
