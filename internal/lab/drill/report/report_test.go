@@ -108,19 +108,18 @@ func TestTimelineShowsTheLongestGapInItsSecond(t *testing.T) {
 }
 
 func TestALogToWhichNobodyWroteHasNoGap(t *testing.T) {
-	set := golden(t)
-	for _, shard := range set.Shards {
-		shard.Frontiers, shard.Frontier, shard.Acked = []record.Frontier{shard.Frontier, {}}, record.Frontier{}, nil
+	var busy record.Frontier
+	for i := range 100 {
+		busy.Add(time.Duration(i+1)*100*time.Millisecond, uint64(i+1))
 	}
-	set.Logs = []*record.Observer{set.Observer}
-	want := &Report{Duration: set.Scenario.Duration, Warmup: set.Scenario.Warmup}
-	want.addGaps(set)
-
-	set.Logs = append(set.Logs, &record.Observer{Groups: make([]record.Sequence, len(set.Scenario.Groups))})
-	for _, pending := range []uint64{0, 1} {
-		r := &Report{Duration: want.Duration, Warmup: want.Warmup, Writes: Writes{Pending: pending}}
-		if r.addGaps(set); (r.LongestGap > want.LongestGap) != (pending > 0) {
-			t.Errorf("with %d writes pending the longest gap is %v, and that of the busy log %v", pending, r.LongestGap, want.LongestGap)
+	set := &record.Set{
+		Shards: []*record.Shard{{Frontiers: []record.Frontier{{}, busy}}}, ShardsEnded: 10 * time.Second,
+		Logs: []*record.Observer{{Groups: []record.Sequence{{}}}, {Groups: []record.Sequence{{Count: 100}}}},
+	}
+	for pending, want := range []Millis{100, 10_000} {
+		r := &Report{Duration: 10, Writes: Writes{Pending: uint64(pending)}}
+		if r.addGaps(set); r.LongestGap != want {
+			t.Errorf("with %d writes pending the longest gap is %v, want %v", pending, r.LongestGap, want)
 		}
 	}
 }
