@@ -1,0 +1,77 @@
+# Where a write of W1 waits
+
+## The problem
+
+W1 has 2,000 writers that each wait for their answer, so its rate is 2,000 divided by a write's trip. The aims are 1.5 times dragonboat's rate at half its servers' time, and four times its rate in W2.
+[An earlier entry](few-processors.md#w1-and-w2) put 6.3 of the trip's 9 ms in "the primary's queues", and suspected that W2 and HTTPS had become slower than in 0.6.0. Neither had been measured well.
+
+All figures are from idle virtual machines of 32 cores, by `peers run -peer harrowgate -workload W1 -window 2s -read-back=false`, with logs on the disk. Every run stored what it acknowledged.
+
+## Against 0.6.0
+
+`9cc0fc74` and `4cdfc409` took turns, each with its own client. The machine's processors waited under 2 s a round for their host's. A cell lists every run.
+
+| writes/s | 0.6.0 | `4cdfc409` |
+|---|---|---|
+| HTTPS, 500 clients, 16 B, thousands | 111, 118, 118, 119 | 123, 124, 128, 125 |
+| W2, thousands | 1,098, 1,110, 1,099, 1,037 | 1,086, 1,093, 1,058, 1,081 |
+| W2's servers, µs a write | 13.9, 12.8, 13.7 | 12.4, 12.3, 12.2 |
+| W2 with 16 B; with 100,000 topics, thousands | 1,959; 1,052 | 1,713; 987 |
+| W1; 300 writers, thousands | 239; 85 | 243; 83 |
+| MQTT, 16 B, at QoS 1; at QoS 2, thousands | 125; 64 | 123; 67 |
+| 200 kB by HTTPS; QoS 1; QoS 2 | 2,070; 2,003; 1,395 | 1,998; 1,726; 1,370 |
+| 256 KiB by the Go client | 1,728 | 1,781 |
+| one writer: Go; HTTPS; QoS 2 | 857; 735; 383 | 898; 867; 449 |
+
+| ms, one run each | 0.6.0 | `4cdfc409` |
+|---|---|---|
+| outbox: 1 line; 10,000; 300 of 200 kB | 30; 1,242; 690 | 32; 1,162; 751 |
+| `publish`: 1 line; 50,000 in order; 2,000,000; 1,000 of 256 KiB | 24; 4,093; 3,834; 1,369 | 26; 3,853; 3,904; 1,355 |
+| `consume`: 1; 50,000; 2,000,000; 1,000 of 256 KiB | 23; 105; 687; 324 | 21; 102; 655; 322 |
+| 2,000,000 as JSON; with a name; in four shares; by `GET` | 2,250; 831; 1,160; 2,646 | 1,958; 769; 1,156; 2,853 |
+
+**HTTPS had not become slower, but 5% quicker.** Its loss was the busy host's. Bulk `consume` is level again. W2 lost 1% by the means, which is within its noise, and more in the two single runs of its variants.
+
+## The stages
+
+Temporary timestamps followed each batch, and the third replica to sync it. These are means in ms, weighted by writes. The floor is the stage's own work, from profiles, and 0.06 ms for each thread that must wake.
+
+| stage | W1 | floor (est.) | W2 | 500 MQTT clients, 16 B |
+|---|---|---|---|---|
+| at the edge, until its batch is sent | **1.07** | 0.3 | 1.3 | 0.30 |
+| to the primary | 0.52 | 0.15 | 2.4 | 0.19 |
+| until it is proposed | 0.15 | 0 | 0.2 | 0.13 |
+| to the backup | 0.78 | 0.25 | 3.3 | 0.28 |
+| behind the last sync | 0.55 | 0.5 | 2.2 | 0.27 |
+| its own sync | 0.96 | 0.96 | 4.4 | 0.43 |
+| the acknowledgement | 0.24 | 0.1 | 1.0 | 0.18 |
+| until it is applied; applying; until it is answered | 0.22; 0.23; 0.19 | 0.06; 0.23; 0 | 1.8; 0.3; 1.7 | 0.09; 0.16; 0.09 |
+| until the edge's core has the answer | **0.76** | 0.1 | **8.8** | 0.22 |
+| the reply, the client, and the next request's way to the core | 2.6 | 1.5 | 2 | 1.6 |
+| the trip | 8.3 | 4.2 | 29.5 | 3.9 |
+
+**The primary's own queues hold 0.6 ms, not 6.3.** The longest waits that are no work are the two at the edge. In W2 one of those is nearly a third of the trip.
+W1 keeps 20 of the 32 cores busy, and its threads wait for a processor for another 9 cores' worth: 64 to 84 µs for each waking. This kernel often puts a woken thread behind a running one.
+
+## Larger batches: no
+
+The first guess was that fixed costs rule: in a second, W1 makes 2,700 batches, 1,600 entries and 3,800 syncs. A cell has two runs.
+
+| W1 | thousand writes/s | servers' µs a write |
+|---|---|---|
+| unchanged | 240, 230 | 44.0, 47.1 |
+| the primary proposes only while its own disk is idle, which halves the entries | 225, 225 | 43.9, 44.4 |
+| two entries in flight | 218, 219 | 44.2, 43.8 |
+| an edge's batches are 1 ms apart | 232, 238 | 45.5, 44.8 |
+| two sockets at the door; a door that rests four times as long | 243, 238; 228, 238 | 44.0, 45.0; 46.3, 45.2 |
+| the idle disk, the 1 ms, two sockets and the rest together | 214, 213 | 41.0, 39.6 |
+| that, with one entry in flight | 187, 191 | **38.5, 38.2** |
+| backups that get their entries by relay sync every 4 ms | 227, 226 | 45.6, 44.7 |
+| replicas on two processors; on one | 229, 233; 152, 144 | 45.3, 44.4; 45.0, 45.3 |
+| edges on three processors | 220, 216 | 43.9, 44.5 |
+| a link's reader sends up to 256 replies itself | 164, 167 | 61.0, 60.8 |
+| the client's poller yields after each reply; half as many pollers | 238, 244; 232, 242 | 47.4, 46.7; 48.2, 46.8 |
+| the door's readers wait in Go's poller, not in system calls | **259, 255** | 46.1, 46.5 |
+
+An entry passes each stage whole, so a larger one takes longer at each. Proposing in step with the disk saved 0.2 ms behind the last sync, and added 0.35 before the proposal, 0.3 on the way and 0.35 in applying.
+Even the largest batches leave 38 µs, against an aim of 30. In W2, copies from the edges made no difference to the rate, forced on or off, and nor did logs in memory.
