@@ -45,6 +45,19 @@ Three changes followed, in `7c880fca`. Each row adds one, and is a single run on
 So the size of an answer did matter, though not for the reason first guessed: each answer waits for a commit that checks the session. Slow subscribers keep the small answers, which bounds what they hold of the edge's memory.
 Reading, checking and sending still take turns. Reading ahead would overlap them, and was not built.
 
+### Moving the position less often
+
+The replicas' share stayed at twice the edge's, since the position moved as fast as commits came: a check of the session, then an advance, and again. Each answer's own check also waited behind one of those.
+A consumer whose answers are large now moves its position every 20 ms. These are alternating runs on a busy machine, so the times say more than the rates.
+
+| | thousand records/s | edge, µs | replicas, µs |
+|---|---|---|---|
+| before | 184, 184, 157 | 3.7, 4.2, 4.4 | 8.0, 9.5, 9.9 |
+| `dc17b3d4` | 268, 163, 248 | 2.9, 3.7, 3.1 | 3.3, 5.0, 3.7 |
+
+The price is that a connection which fails in a backlog is sent up to 20 ms more of it again. A goodbye, a gateway, a shared subscription and QoS 2 do not wait.
+What is left is the window: a client that gives no Receive Maximum gets 256 messages a round trip, and the edge makes them on one core.
+
 ## Against 0.4.0
 
 `bench/ways/run.sh files` ran three times for `c38d5cd4` and for `d6833629`, in turn on 32 cores. Two rows had become slower.
