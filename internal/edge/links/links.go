@@ -286,13 +286,25 @@ func (l *link) read(conn *tls.Conn) error {
 			err = l.learnSplits(id, frame)
 			continue
 		}
-		err = l.deliver(id, frame)
+		err = l.deliver(id, frame, reader)
 	}
 	return err
 }
 
-// deliver takes a frame that needs the hub.
-func (l *link) deliver(id edge.Identity, frame wire.Frame) (err error) {
+// nextAnswers takes the reader's next frame if that is Answers and has all been read. It is valid until the next read.
+func nextAnswers(reader *bufio.Reader) wire.Frame {
+	buffered, _ := reader.Peek(reader.Buffered())
+	frame, _, err := wire.Split(buffered, wire.MaxFrame)
+	if err != nil || frame == nil || frame.Type() != wire.TypeAnswers {
+		return nil
+	}
+	_, _ = reader.Discard(len(frame))
+	return frame
+}
+
+// deliver takes a frame that needs the hub, and the answers that have come behind it.
+// While the doors are busy, getting the hub takes far longer than a batch's answers do.
+func (l *link) deliver(id edge.Identity, frame wire.Frame, behind *bufio.Reader) (err error) {
 	var moved error
 	if frame.Type() == wire.TypeState {
 		moved = l.book.CheckCertificate(l.index, id.Issued)
@@ -315,6 +327,13 @@ func (l *link) deliver(id edge.Identity, frame wire.Frame) (err error) {
 		}
 	default:
 		err = l.take(now, frame)
+	}
+	for err == nil && (frame.Type() == wire.TypeAnswers || frame.Type() == wire.TypeGrant) {
+		answers := nextAnswers(behind)
+		if answers == nil {
+			break
+		}
+		err = l.take(now, answers)
 	}
 	l.hub.Unlock()
 	if err == nil && frame.Type() == wire.TypeRevoked {
