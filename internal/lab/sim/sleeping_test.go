@@ -196,5 +196,10 @@ func TestACommandIsBroughtByOneEdgeAndTheOthersAreToldSo(t *testing.T) {
 			w.expect(w.Paths["sleep: a command is brought"] == brought+3, "each valve that registers was brought its command")
 			w.expect(w.Paths["sleep: a standby is told"] == told+2, "the valve that is woken by UDP told its other two edges")
 		}
+		for range 3 { // a lead is brought the first of several
+			c.send(0)
+			c.send(0)
+			c.requireHeardWithin(time.Second)
+		}
 	})
 }
