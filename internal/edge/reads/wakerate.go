@@ -31,8 +31,6 @@ const (
 	mostRise = 2500
 	// For limitKnown after a cut, the rate is near the cluster's limit, and grows by at most laterGrowth.
 	limitKnown, laterGrowth = 3 * time.Second, 0.03
-	// But cuts for another cause may have taken it far below that. Up to safeShare of where they began, it grows by mostGrowth.
-	safeShare = 0.5
 	// While no wake-up waits, each review takes the rate by one part in idleParts back to the first.
 	idleParts = 64
 )
@@ -43,7 +41,6 @@ type wakeRate struct {
 	perSecond   float64
 	past        [echoReviews]float64 // perSecond after the last reviews, oldest first
 	growth      float64
-	safe        float64 // see safeShare
 	lateness    float64 // of the last review's trips, as a multiple of their slack
 	credit      float64 // wake-ups
 	creditedAt  time.Duration
@@ -104,16 +101,11 @@ func (w *wakeRate) review(now time.Duration) {
 	case w.lateness <= 1:
 		if w.growth = min(w.growth+growthStep, mostGrowth); w.lateness > promptShare {
 			w.growth = min(w.growth, waryGrowth)
-		} else if w.perSecond < w.safe {
-			w.growth = mostGrowth
 		} else if w.cutAt != 0 && now-w.cutAt < limitKnown {
 			w.growth = min(w.growth, laterGrowth)
 		}
 		w.perSecond = min(w.perSecond+min(w.perSecond*w.growth, mostRise), w.most)
 	case wasLate && now-w.cutAt >= echoReviews*rateReview:
-		if w.cutAt < w.onTimeAt {
-			w.safe = min(w.perSecond, w.past[0]) * safeShare
-		}
 		w.perSecond, w.growth, w.cutAt = max(w.least(), min(w.perSecond, w.past[0])*rateCut), 0, now
 	}
 	copy(w.past[:], w.past[1:])
