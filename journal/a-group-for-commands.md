@@ -27,4 +27,6 @@ Ten process tests of splits with readers, backups, restores and standbys passed 
 `shed-load` first had 480 of its 1,000 commands refused, and passed with `--topics 100000`. The limit on topics grows with the gateways that a group knows of, by their holds or their writes.
 The drill's listeners have no holds, and now write elsewhere. Listeners that are issued with `--follow` have holds in group 0.
 
+A drill with such a split now gives its listeners those holds. `shed-load` at 0.002 had 624 of 2,000 commands refused without them, and none with them. `orders` at 0.1 and `growth` at 0.05 passed again, once each.
+
 **The gain was not measured.** That needs enough edges to fill a group.

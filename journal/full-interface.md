@@ -49,3 +49,17 @@ With real processes, six variants ran at once on five cores each, on a machine o
 | first answers in order | 0.89, 0.46, 4.3, 1.4, 3.9 | 3.7, 2.5 |
 
 In the third and fifth rounds the host withheld the most, and the load itself ran late. So with real processes newest first did gain, by about 3 s.
+
+The final code and `4cdfc409` then alternated on an idle machine of 32 cores, two runs at a time on 16 cores each. Every audit passed.
+
+| six runs each | the alarms' p99, in s | the meters' |
+|---|---|---|
+| newest first | 1.02, 1.04, 1.08, 1.15, 1.16, 1.29 | 0.25 to 0.49 |
+| **as kept** | 0.26, 0.30, 0.30, 0.31, 0.48, 0.50 | 0.17 to 0.21 |
+
+So most of the earlier 4 s came from six runs that shared too few processors.
+
+## What stands in the way
+
+All of this needs an interface that refuses. A driver that drops packets tells the edge nothing about which, so there an answer to a repeat may be the only one.
+The edge does not estimate such an interface's rate. The queue was not measured on separate machines.

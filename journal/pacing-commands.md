@@ -43,6 +43,42 @@ That gate also let the edge with the shortest queue give its own senders nearly 
 With those changes, a command by `Collect` took about 12 datagrams and not 15. [The figures](../docs/performance.md#commands-backups-and-large-tables) narrowly miss most targets: the edges are then 75% busy, so only a cheaper command gains both on time and on other writes.
 `drill shed-load --scale 0.25`, of separate writes and with its primary killed, had them heard within 0.7 s at p99, and stored within 1.8 s.
 
+## On thirty machines
+
+With three sites the rule above was worse than none. In `ten-million`, a million separate writes were stored with a p99 of 8.7 s, where 0.6.0 took 0.5. In `ordered`, a million recipients of fleet commands heard them 12.2 s after the commit. The machines were half idle.
+
+| cause | evidence | change |
+|---|---|---|
+| Jitter was taken for overload. | An idle barrier took 29 ms, and 43 at p99. "Usual" followed the quickest trips, so the rate fell to 2,000-3,000 on edges that could serve 25,000. | "Usual" is a mean, and the slack grows with the jitter. |
+| Every edge's gate opened at once. | Each grew by 20% a tick until its feed showed a backlog, which took 0.1 to 1 s. Up to 90,000 wake-ups then waited at an edge. | An edge with listeners grows by 3%. |
+| A slow edge put its senders off. | Its queue counted wake-ups that the gateways' other edges had made needless. | Those count as taking no time. |
+| A refusal costs a writer seconds. | Its client backs off, and narrows its window. | Separate writes are refused at 1 s, and not 0.5. |
+
+The metric `edge_wake_rate` hid this, since it added up five groups' rates.
+
+`serveBetweenSites` models the first cause, for an edge that can serve 30,000 a second. The mean of 20 seeds, in wake-ups a second:
+
+| | jitter alone | with pauses of 80 ms, and a late first second |
+|---|---|---|
+| as it was | 15,400 | 6,400 |
+| a mean, with a slack of a whole usual trip | 26,100 | 14,200, but it broke the limit on others' waits where there is no jitter |
+| **a mean, with a slack of six times the jitter** | 27,200 | 20,000 |
+| the same, growing quickly back to half of the rate before a cut | 27,200 | 20,000: removed |
+
+The test of recovery after the primary has moved had been lengthened from 5 to 10 s. It passes in 5 again.
+The four changes ran on the machines only together, once each:
+
+| | before | after | with urgency |
+|---|---|---|---|
+| separate writes: stored, p99 | 8.7; 8.5 s | **0.17 s** | |
+| the same: heard after the commit, p99 | 1.6 s | 1.2 s | |
+| fleet commands: heard after the commit, p50 and p99 | 7.3; 12.2 s | 0.9; **4.5 s** | 0.8; 3.7 s |
+| the same: from the send, p99 | 13.2 s | 11.8 s | 14.2 s |
+
+**Urgency** multiplied an edge's slack by the length of its queue, from 0.6 to 1.6, so that edges would share a busy primary by need. One run showed no clear gain, on hosts that withheld more than before, and it was reverted.
+
+That profile also showed 15% of the primary's time spent clearing a buffer of 2 MiB for each answer to a feed. Those buffers are now recycled. That gain was not measured by itself.
+
 ## The short exchange
 
 | exchange by UDP | datagrams | sent by edges | heard after |
@@ -54,7 +90,8 @@ With those changes, a command by `Collect` took about 12 datagrams and not 15. [
 - The edge makes the read as if the gateway had just sent a `Collect`. So barriers, permits and expiry are the same code.
 - `Have` replaces no registration. A quiet `Listen` would, and after two lost ones in a row the gateway would no longer know which request its edge replies to.
 - Standbys wait 0.1 s, and 1 s only while their edge is waking many. Always waiting 1 s would delay a third of all commands by that much while one of three edges is frozen.
-- The price is that a permit is logged without asking the gateway. One that has lost power counts as online while its lead stands, so a cancellation names more. In `drill orders`, whose gateways lose power every 10 s, 776 were `may_have_had` and not about 100, in runs on a busy machine.
+- A brought fleet command's permit is logged without asking the gateway. At first one that had lost power counted as online for 12 hours: in `drill orders`, 776 were `may_have_had` and not about 100. No later word can clear such a gateway, which may have had the command and then lost power.
+  So a fleet command is now brought only within 2 s of the registration, and otherwise takes 8 datagrams, of which the edges send 3. That drill, with a split, then had 37 and 55. Ordinary writes have no fate, and are brought as before.
 - A lead outlives the check of its ticket. So the edge checks the ticket's key and end again before it brings anything, and counts revocations, so that one which overtakes the registration still ends it.
 
 ## What a command still costs an edge
@@ -80,3 +117,9 @@ A driver's drops are still not reported, so the counters and the spreading of bu
 One run alone, on a busy machine, had a p99 of 1.9 s. The target is a median of 1.5. The builds differ in much else, and the cause of the tail is not traced.
 Unlike the prototype, fresh replies go straight to the interface, and one that is refused is dropped after 4 s.
 [Another order](full-interface.md) has since replaced it.
+
+## Listeners by UDP through an upgrade
+
+An independent test, by a model, had found such listeners deaf for over 40 s in two upgrades from 0.6.0. Its scripts were not kept. We upgraded a cluster under 90 listeners of today's client, which got a command every 0.3 s, every 2.3 s or only at the end.
+With the edges stopped in turn none was deaf, in four runs that included a roll-back, and the longest wait was 0.74 s. With the edges killed in turn, 68 were: 0.6.0 keeps no file of its listeners, so nobody can recall them.
+That would explain the report, but is not shown to be its cause. The steps of the upgrade now say so.
