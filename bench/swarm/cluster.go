@@ -137,35 +137,61 @@ func (d *digest) add(commit, checksum uint64) {
 	d.sum += (2*commit + 1) * checksum
 }
 
-// audit requires the log to hold just the acknowledged writes, each under the commit number of its answer.
-func audit(ctx context.Context, c *local.Cluster, acknowledged digest) error {
-	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
-	defer cancel()
-	issued, err := c.Authority.Issue(pki.Identity{Name: "audit", Role: pki.RoleConsumer})
+func issue(c *local.Cluster, id pki.Identity) (*client.Credential, error) {
+	issued, err := c.Authority.Issue(id)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	credential, err := client.ParseCredential(issued.PEM())
-	if err != nil {
-		return err
-	}
-	consumer, err := client.NewConsumer(client.ConsumerConfig{Edges: c.Gateways(), Credential: credential})
-	if err != nil {
-		return err
-	}
-	defer func() { _ = consumer.Close() }()
-	var stored digest
-	for batch := (client.Batch{}); !batch.CaughtUp; {
-		if batch, err = consumer.Next(ctx); err != nil {
-			return err
+	return client.ParseCredential(issued.PEM())
+}
+
+// An auditor reads the meters' records. It connects when it first does.
+type auditor struct {
+	cluster  *local.Cluster
+	named    bool // it commits its position, so that the cluster releases them
+	consumer *client.Consumer
+	stored   digest
+}
+
+// readWhile takes batches while more says so of the last.
+func (a *auditor) readWhile(ctx context.Context, more func(*client.Batch) bool) (err error) {
+	if a.consumer == nil {
+		config := client.ConsumerConfig{Edges: a.cluster.Gateways(), Prefix: "meters/"}
+		if a.named {
+			config.Name = "audit"
 		}
+		if config.Credential, err = issue(a.cluster, pki.Identity{Name: "audit", Role: pki.RoleConsumer}); err == nil {
+			a.consumer, err = client.NewConsumer(config)
+		}
+	}
+	for committed := time.Now(); err == nil; {
+		var batch client.Batch
+		batch, err = a.consumer.Next(ctx)
 		for i := range batch.Records {
 			r := &batch.Records[i]
-			stored.add(r.Commit, wire.Checksum([]byte(r.Topic), r.Payload))
+			a.stored.add(r.Commit, wire.Checksum([]byte(r.Topic), r.Payload))
+		}
+		if err == nil && a.named && time.Since(committed) > time.Second {
+			committed, err = time.Now(), a.consumer.Commit(ctx, batch.Through)
+		}
+		if !more(&batch) {
+			break
 		}
 	}
-	if stored != acknowledged {
-		return fmt.Errorf("the log holds %+v, and the answers were for %+v", stored, acknowledged)
+	return err
+}
+
+// finish requires the log to hold just the acknowledged writes, each under the commit number of its answer.
+func (a *auditor) finish(ctx context.Context, acknowledged digest) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	fresh := a.consumer == nil // otherwise a batch may have caught up before the last write
+	err := a.readWhile(ctx, func(b *client.Batch) bool { return !b.CaughtUp || !fresh && a.stored.count < acknowledged.count })
+	if a.consumer != nil {
+		_ = a.consumer.Close()
 	}
-	return nil
+	if a.stored != acknowledged {
+		return errors.Join(err, fmt.Errorf("the log holds %+v, and the answers were for %+v", a.stored, acknowledged))
+	}
+	return err
 }

@@ -75,11 +75,7 @@ func broadcast(ctx context.Context, o *options, c *local.Cluster, roles []role, 
 }
 
 func newCommander(c *local.Cluster) (*client.Commander, error) {
-	issued, err := c.Authority.Issue(pki.Identity{Name: "control", Role: pki.RoleGateway, Topics: []string{"commands/"}})
-	if err != nil {
-		return nil, err
-	}
-	credential, err := client.ParseCredential(issued.PEM())
+	credential, err := issue(c, pki.Identity{Name: "control", Role: pki.RoleGateway, Topics: []string{"commands/"}})
 	if err != nil {
 		return nil, err
 	}

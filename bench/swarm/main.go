@@ -13,6 +13,10 @@
 //
 //	GOMAXPROCS=8 go run ./bench/swarm -harrowgate "$PWD/bin/harrowgate" -meters -gateways 2000000 -edges 6 -workers 6 -rate 200000
 //	go run ./bench/swarm -harrowgate "$PWD/bin/harrowgate" -idle -edges 2
+//
+// With -archive its consumer is away while the records move to an object store, and then returns:
+//
+//	go run ./bench/swarm -harrowgate "$PWD/bin/harrowgate" -meters -gateways 1000000 -edges 4 -workers 4 -rate 200000 -disk-budget 2GiB -archive s3 -store-delay 30ms -away 10m -length 11m30s
 package main
 
 import (
@@ -30,13 +34,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/config"
 )
 
 type options struct {
 	binary, edgeCores, profile, backup string
-	archive                            string
+	archive                            archiveOptions
 	budget                             config.Size
 	replicas, gateways, rate, workers  int
 	listeners, edges, window           int
@@ -50,7 +55,7 @@ func main() {
 	flag.StringVar(&o.edgeCores, "edge-cores", "", "run the edge on these cores, such as 0-3; it needs taskset")
 	flag.StringVar(&o.profile, "profile", "", "save CPU profiles in this folder: of the primary, a backup and the first edge")
 	flag.StringVar(&o.backup, "backup", "", "run a following backup meanwhile, and leave it in this new folder")
-	flag.StringVar(&o.archive, "archive", "", "let the records, which nobody reads until the audit, move to an archive at this new URL")
+	o.archive.addFlags()
 	flag.Var(&o.budget, "disk-budget", "that of each replica")
 	flag.IntVar(&o.replicas, "replicas", 5, "3 or 5")
 	flag.IntVar(&o.edges, "edges", 1, "the workers are divided among so many; -edge-cores and -listeners concern the first")
@@ -76,17 +81,19 @@ func main() {
 }
 
 func run(ctx context.Context, o *options) (err error) {
-	c, err := startCluster(ctx, o)
+	archive, err := startStore(ctx, o)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, c.Close()) }()
-	if o.archive != "" {
-		stop, failure := startArchive(ctx, c, o)
-		if failure != nil {
-			return failure
+	c, err := startCluster(ctx, o)
+	if err != nil {
+		return errors.Join(err, archive.close())
+	}
+	defer func() { err = errors.Join(err, archive.close(), c.Close()) }()
+	if o.archive.url != "" {
+		if err := archive.turnOn(ctx, c); err != nil {
+			return err
 		}
-		defer func() { err = errors.Join(err, stop()) }()
 	}
 	roles, err := rolesOf(ctx, c)
 	if err != nil {
@@ -123,6 +130,15 @@ func run(ctx context.Context, o *options) (err error) {
 	if o.backup != "" {
 		group.Go(func() error { return followWithBackup(running, c, o, began) })
 	}
+	reader := &auditor{cluster: c, named: o.archive.url != ""}
+	if reader.named {
+		group.Go(func() error {
+			if err := archive.play(running, began.Add(o.warmup), reader); err != nil {
+				return err
+			}
+			return reader.readWhile(running, func(*client.Batch) bool { return time.Since(began) < o.warmup+o.length-time.Second })
+		})
+	}
 	costs, err := measure(running, o, roles, began)
 	if err := errors.Join(group.Wait(), err); err != nil {
 		return err
@@ -131,13 +147,10 @@ func run(ctx context.Context, o *options) (err error) {
 	for _, w := range workers {
 		all.join(&w.tally)
 	}
-	began = time.Now()
-	if err = errors.Join(printWaits(ctx, c), audit(ctx, c, all.acknowledged)); err == nil && o.archive != "" {
-		err = printArchive(ctx, c, all.acknowledged.count, time.Since(began))
-	}
-	if err != nil {
+	if err := errors.Join(printWaits(ctx, c), reader.finish(ctx, all.acknowledged)); err != nil {
 		return err
 	}
+	archive.printWaits(&all)
 	return report(o, &all, roles, costs)
 }
 

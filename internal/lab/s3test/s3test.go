@@ -2,6 +2,8 @@
 package s3test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -26,6 +28,8 @@ import (
 )
 
 const (
+	program = "weed"
+
 	bucket, keyID, secret = "backups", "test", "test-secret"
 
 	identities = `{"identities": [{"name": "test", "credentials": [{"accessKey": "` + keyID + `", "secretKey": "` + secret + `"}], "actions": ["Admin"]}]}`
@@ -35,10 +39,11 @@ const (
 // Keys is the environment that a client of any Server needs.
 var Keys = map[string]string{"AWS_ACCESS_KEY_ID": keyID, "AWS_SECRET_ACCESS_KEY": secret, "AWS_SESSION_TOKEN": "", "AWS_REGION": "us-east-1"}
 
-// A Server lasts until its test ends. Clients reach it through a proxy, which can stand in for its faults.
+// A Server is reached through a proxy, which can stand in for its faults.
 type Server struct {
 	http.Handler // passes a request to the server itself
 	proxy        *httptest.Server
+	stop         func()
 	fault        atomic.Pointer[fault]
 }
 
@@ -47,18 +52,31 @@ type fault struct {
 	answer  http.Handler
 }
 
-// New starts a server with one bucket, or skips the test if SeaweedFS is not installed.
+// New starts a server until the test ends, or skips that if SeaweedFS is not installed.
 func New(t testing.TB) *Server {
 	t.Helper()
 	slow.Skip(t)
-	program, err := exec.LookPath("weed")
-	if err != nil {
+	if _, err := exec.LookPath(program); err != nil {
 		t.Skip("the S3 server SeaweedFS is not installed:", err)
 	}
-	address := launch(t, program)
+	s, err := Start(t.Context(), t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(s.Close)
+	return s
+}
+
+// Start starts a server with one bucket, whose files are in a folder.
+func Start(ctx context.Context, dir string) (*Server, error) {
+	address, stop, err := launch(ctx, dir)
+	if err != nil {
+		return nil, err
+	}
 	s, forward := new(Server), httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
 	forward.ErrorLog = log.New(io.Discard, "", 0)
-	s.Handler = forward
+	forward.Transport = &http.Transport{MaxIdleConnsPerHost: 256, DisableCompression: true}
+	s.Handler, s.stop = forward, stop
 	s.proxy = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if f := s.fault.Load(); f != nil && f.matches(r) {
 			f.answer.ServeHTTP(w, r)
@@ -66,47 +84,51 @@ func New(t testing.TB) *Server {
 			forward.ServeHTTP(w, r)
 		}
 	}))
-	t.Cleanup(func() {
-		s.proxy.CloseClientConnections()
-		s.proxy.Close()
-	})
-	return s
+	return s, nil
+}
+
+// Close stops it.
+func (s *Server) Close() {
+	s.proxy.CloseClientConnections()
+	s.proxy.Close()
+	s.stop()
 }
 
 // launch returns the server's address once it has stored an object.
-func launch(t testing.TB, program string) (address string) {
-	check := func(err error) {
-		if err != nil {
-			t.Fatal(err)
-		}
+func launch(ctx context.Context, dir string) (address string, stop func(), _ error) {
+	if err := os.WriteFile(filepath.Join(dir, "s3.json"), []byte(identities), 0o600); err != nil {
+		return "", nil, err
 	}
-	dir := t.TempDir()
-	check(os.WriteFile(filepath.Join(dir, "s3.json"), []byte(identities), 0o600))
 	args := strings.Fields(`server -dir=. -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false -master.peers=none -master.volumeSizeLimitMB=1024
-		-volume.max=32 -volume.minFreeSpace=0 -filer.localSocket=filer.sock -s3 -s3.config=s3.json -s3.localSocket=s3.sock -s3.port.iceberg=0`)
+		-volume.max=64 -volume.minFreeSpace=0 -filer.localSocket=filer.sock -s3 -s3.config=s3.json -s3.localSocket=s3.sock -s3.port.iceberg=0`)
 	for _, part := range []string{"master", "volume", "filer", "s3"} {
 		free, err := local.FreeAddresses(1)
-		check(err)
+		if err != nil {
+			return "", nil, err
+		}
 		_, port, _ := net.SplitHostPort(free[0].Peer)
 		_, grpc, _ := net.SplitHostPort(free[0].Link)
 		args, address = append(args, "-"+part+".port="+port, "-"+part+".port.grpc="+grpc), free[0].Peer
 	}
-	said, err := os.Create(filepath.Join(dir, "output"))
-	check(err)
+	client, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(keyID, secret, ""), Region: Keys["AWS_REGION"], MaxRetries: 1})
+	said, creating := os.Create(filepath.Join(dir, "output"))
+	if err = errors.Join(err, creating); err != nil {
+		return "", nil, err
+	}
 	cmd := exec.Command(program, args...)
 	cmd.Dir, cmd.Env, cmd.Stderr = dir, []string{"HOME=" + dir, "TMPDIR=" + dir}, said
-	check(cmd.Start())
-	t.Cleanup(func() { _, _, _ = cmd.Process.Kill(), cmd.Wait(), said.Close() })
-
-	client, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(keyID, secret, ""), Region: Keys["AWS_REGION"], MaxRetries: 1})
-	check(err)
+	if err := cmd.Start(); err != nil {
+		return "", nil, errors.Join(err, said.Close())
+	}
+	stop = func() { _, _, _ = cmd.Process.Kill(), cmd.Wait(), said.Close() }
 	for end := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
-		_ = client.MakeBucket(t.Context(), bucket, minio.MakeBucketOptions{}) // an earlier try may have made it
-		if _, err = client.PutObject(t.Context(), bucket, "ready", strings.NewReader("yes"), 3, minio.PutObjectOptions{}); err == nil {
-			return address
-		} else if time.Now().After(end) {
+		_ = client.MakeBucket(ctx, bucket, minio.MakeBucketOptions{}) // an earlier try may have made it
+		if _, err = client.PutObject(ctx, bucket, "ready", strings.NewReader("yes"), 3, minio.PutObjectOptions{}); err == nil {
+			return address, stop, nil
+		} else if time.Now().After(end) || ctx.Err() != nil {
+			stop()
 			output, _ := os.ReadFile(said.Name())
-			t.Fatalf("SeaweedFS stores nothing: %v\n%s", err, output[max(0, len(output)-4000):])
+			return "", nil, fmt.Errorf("SeaweedFS stores nothing: %w\n%s", err, output[max(0, len(output)-4000):])
 		}
 	}
 }
