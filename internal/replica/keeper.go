@@ -128,6 +128,8 @@ type keepStep struct {
 	keeper  // as it is to be after the step
 	remains []logread.Remains
 	copied  int
+
+	archives bool // the group has an archive
 }
 
 // affords reports whether so many bytes may be copied to get past so many.
@@ -191,6 +193,7 @@ func (n *Node) runKeepStep(work func(*keepStep) error, limit int64) {
 	t := n.term
 	log := coldlog.NewLog(n.archivist.cache, n.applied.archive.List, n.machine.broker.NewDecoder(), n.disk, nil)
 	s := &keepStep{Keeping: n.applied.keeping, keeper: t.keeper, reader: n.machine.broker.NewReader(log), log: log, heldUp: t.heldUp, pause: keepPause}
+	s.archives = n.applied.archive.Store != ""
 	if s.random = cmp.Or(s.random, n.host.Random()); s.Through < n.applied.archive.Local() {
 		s.pause = archivePause
 	}
@@ -329,7 +332,8 @@ func (s *keepStep) survey() (fits bool, err error) {
 		unread += float64(len(r.Records)) / float64(max(1, r.Examined)) / surveySamples
 	}
 	// Nor is anything gained by moving a whole log of unread records, and on a full file system that would use up the reserve.
-	futile := s.crowded && end == s.Swept && unread > futileShare
+	// An archive would take the copies as well, where no index finds them.
+	futile := end == s.Swept && (s.crowded && unread > futileShare || s.archives && 2*unread > 1)
 	fits = !futile && unread*float64(length) <= surveyDoubt*float64(s.room)
 	if fits {
 		s.surveyed = end

@@ -2,6 +2,7 @@ package reads
 
 import (
 	"math/bits"
+	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -11,8 +12,38 @@ import (
 // archiveReading is what a reader has met in the archive since its last records.
 type archiveReading struct {
 	archived bool       // its next records are there
+	uncut    bool       // the log has skipped the end of its stripe
 	unable   replicaSet // that could not fetch them
 	damaged  replicaSet // that found them missing or damaged
+}
+
+// A sighting is where and when any reader was last told that its records are in the archive.
+type sighting struct {
+	through wire.Commit
+	at      time.Duration
+}
+
+const (
+	// A consumer that is far behind reads several stretches at once. So for sightingLife, a new reader within sightingStripes is taken to be in the archive too.
+	sightingLife, sightingStripes = 2 * time.Second, 16
+	// wideAnswer is the least that a reader takes at once if it reads most of the log.
+	wideAnswer = 64 << 10
+)
+
+// inArchive reports whether a reader's next records seem to be there. It then reads each stripe at one backup, which alone fetches that.
+func (c *Core) inArchive(r *reader) bool {
+	s := &c.scans.sighting
+	near := !r.sourced && r.After != 0 && c.now-s.at < sightingLife && s.through != 0 && r.After < s.through+sightingStripes*wire.Commit(c.stripes())
+	return r.Replica == 0 && (r.archived || near)
+}
+
+// scanEnd returns the Until of a reader's next scan. A wide one stops at the end of a stripe of the archive.
+func (c *Core) scanEnd(r *reader) wire.Commit {
+	end := c.stripes().End(r.After)
+	if wide := r.size >= wideAnswer || !r.sourced && r.Until != 0; !wide || r.uncut || !c.inArchive(r) || r.Until != 0 && r.Until < end || r.sourced && end > r.head {
+		return r.Until
+	}
+	return end
 }
 
 type replicaSet uint32

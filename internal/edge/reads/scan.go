@@ -26,11 +26,12 @@ const (
 // scans are the reads under way at replicas. All those at one replica share a
 // link, and the replica serves those that lie close together in one pass.
 type scans struct {
-	links  []Link          // by replica; zero until it is needed
-	load   []int           // by replica: pieces asked for
-	heard  []time.Duration // by replica: when it last answered, or began to owe an answer
-	asked  map[uint64]*piece
-	speeds speeds
+	links    []Link          // by replica; zero until it is needed
+	load     []int           // by replica: pieces asked for
+	heard    []time.Duration // by replica: when it last answered, or began to owe an answer
+	asked    map[uint64]*piece
+	speeds   speeds
+	sighting sighting
 }
 
 // scanning is a reader's part in that.
@@ -64,7 +65,7 @@ func (c *Core) scan(r *reader, wait bool) {
 		size = usualAnswer
 	}
 	size = max(smallAnswer, min(cmp.Or(size, 4*smallAnswer), usualAnswer, c.share()))
-	m := wire.Fetch{After: r.After, Until: r.Until, MaxBytes: uint32(min(size, c.answerBytes(r)))}
+	m := wire.Fetch{After: r.After, Until: c.scanEnd(r), MaxBytes: uint32(min(size, c.answerBytes(r)))}
 	m.Room = uint32(size + min(size/2, wire.MaxClientFrame))
 	if r.cramped {
 		m.Room += wire.MaxClientFrame
@@ -98,8 +99,10 @@ func (c *Core) askPiece(r *reader, m *wire.Fetch, preferred int) *piece {
 	switch {
 	case r.Replica == 0 && r.unable != 0:
 		index, ok = c.replicas.chooseBut(c.now, r.unable, s.load)
-	case r.striped() || r.stripedAhead() && m.Until != r.Until:
-		index, ok = c.replicas.choose(c.now, c.stripeReplica(m.After), s.load)
+	case r.striped() || c.inArchive(r):
+		if index, ok = c.stripeReplica(m.After, c.inArchive(r)), true; index < 0 {
+			index, ok = c.replicas.choose(c.now, -1, s.load)
+		}
 		if r.sourced {
 			m.AtLeast = max(m.AtLeast, min(r.After, r.head)) // the last stripe's replica may be ahead of this one
 		}
@@ -178,6 +181,7 @@ func (c *Core) takePiece(r *reader) {
 	case m.Result == wire.Invalid && p.until != r.Until:
 		// The edge read ahead to a number that the log has skipped. A scan without a bound gets past it.
 		c.dropPieces(r)
+		r.uncut = true
 		return
 	case m.Foreign && r.After != r.told.After:
 		// Only the edge had gone on in the history that was lost.
@@ -197,7 +201,9 @@ func (c *Core) takePiece(r *reader) {
 		return
 	}
 	r.follow(m)
-	r.archiveReading = archiveReading{archived: m.Archived}
+	if r.archiveReading = (archiveReading{archived: m.Archived}); m.Archived {
+		c.scans.sighting = sighting{m.Through, c.now}
+	}
 	r.head, r.floor, r.sourced, r.doubted = max(r.head, m.Head), max(r.floor, m.Floor), true, false
 	r.cramped, r.size = m.Full && m.Count == 0, max(2*len(m.Data), r.size/2, smallAnswer)
 	if m.Full {

@@ -17,10 +17,11 @@ func (r *reader) striped() bool { return r.Share.Count > 1 && r.Replica == 0 }
 func (r *reader) stripedAhead() bool { return r.striped() || r.archived && r.Replica == 0 }
 
 // stripeReplica returns the backup that serves the stripe after a position, or -1 if no backup is current.
-func (c *Core) stripeReplica(position wire.Commit) int {
+// Any backup has the archive, however it lags, and each change of the choice would have them fetch what they are then not asked for.
+func (c *Core) stripeReplica(position wire.Commit, archived bool) int {
 	backups := make([]int, 0, wire.MaxReplicas)
 	for i := range c.replicas.Replicas {
-		if c.replicas.rank(c.now, i) == currentBackup {
+		if rank := c.replicas.rank(c.now, i); rank == currentBackup || archived && rank == lagging && !c.replicas.Replicas[i].Primary {
 			backups = append(backups, i)
 		}
 	}

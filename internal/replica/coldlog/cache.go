@@ -19,9 +19,9 @@ import (
 const (
 	// CacheBytes is the usual size of a Cache.
 	CacheBytes = 256 << 20
-	// MaxRequests are under way at once, for at most a quarter of the cache. Reading ahead may use half of that.
+	// MaxRequests to a store are under way at once, for at most a quarter of the cache. Reading ahead may use half of that.
 	MaxRequests = 64
-	// maxQueued requests wait for their turn. A read whose request finds no place asks again later.
+	// maxQueued requests of each kind of reader wait for their turn. A read whose request finds no place asks again later.
 	maxQueued = 8192
 	// A request is for up to a rangeShare of the cache.
 	rangeShare = 128
@@ -122,15 +122,15 @@ type Cache struct {
 	ahead, pages, entries lru
 	uses                  uint64 // so far
 
-	queue           []job
-	requests, bytes int // under way
-	failures        []*slot
-	asked           time.Duration
-	stripes         stripes
-	searches        searches
-	stats           Stats
-	damaged         job // the part of Stats.Damage
-	rechecked       time.Duration
+	lanes     map[string]*lane // by store
+	requests  int              // under way in all
+	failures  []*slot
+	asked     time.Duration
+	stripes   stripes
+	searches  searches
+	stats     Stats
+	damaged   job // the part of Stats.Damage
+	rechecked time.Duration
 }
 
 // Stats describe a Cache.
@@ -142,7 +142,7 @@ type Stats struct {
 
 // NewCache returns an empty one of so many bytes.
 func NewCache(size int, fetch Fetcher, now func() time.Duration) *Cache {
-	return &Cache{size: size, fetch: fetch, now: now, slots: map[key]*slot{}}
+	return &Cache{size: size, fetch: fetch, now: now, slots: map[key]*slot{}, lanes: map[string]*lane{}}
 }
 
 // Stats describes it.
@@ -193,11 +193,16 @@ func (c *Cache) Supply(l *Log, ready func()) *Wait {
 	}
 	c.asked = c.now()
 	w := &Wait{ready: ready}
+	var lanes []*lane
+	enqueue := func(j job) {
+		lane := c.laneTo(j.store)
+		if t := lane.of(l.wide); len(t.queue) < maxQueued {
+			t.queue, lanes = append(t.queue, c.reserve(j)), append(lanes, lane)
+		}
+	}
 	c.mu.Lock()
 	for _, j := range c.jobsFor(l.needed) {
-		if len(c.queue) < maxQueued {
-			c.queue = append(c.queue, c.reserve(j))
-		}
+		enqueue(j)
 	}
 	for i := range l.needed {
 		if s := c.slots[l.needed[i].key()]; s == nil {
@@ -206,12 +211,13 @@ func (c *Cache) Supply(l *Log, ready func()) *Wait {
 			s.await(w)
 		}
 	}
-	requests, bytes := c.requests+len(c.queue), c.bytes
+	bytes := 0
 	for _, j := range c.jobsFor(l.planned) {
-		if requests, bytes = requests+1, bytes+j.bytes; requests > MaxRequests/2 || bytes > c.size/8 {
+		t := c.laneTo(j.store).of(l.wide)
+		if bytes += j.bytes; t.requests+len(t.queue) >= MaxRequests/2 || t.bytes+bytes > c.size/8 {
 			break
 		}
-		c.queue = append(c.queue, c.reserve(j))
+		enqueue(j)
 	}
 	for i := range l.planned[:l.awaited] {
 		if s := c.slots[l.planned[i].key()]; s != nil && s.content == nil && s.err == nil {
@@ -219,7 +225,10 @@ func (c *Cache) Supply(l *Log, ready func()) *Wait {
 		}
 	}
 	c.mu.Unlock()
-	if c.start(); w.left == 0 {
+	for _, lane := range slices.Compact(lanes) {
+		c.start(lane)
+	}
+	if w.left == 0 {
 		return nil
 	}
 	return w
@@ -263,11 +272,11 @@ func (c *Cache) reserve(j job) job {
 	return j
 }
 
-func (c *Cache) start() {
-	for len(c.queue) > 0 && c.requests < MaxRequests && c.bytes < c.size/4 {
-		j := c.queue[0]
-		c.queue[0], c.queue = job{}, c.queue[1:]
-		c.requests, c.bytes = c.requests+1, c.bytes+j.bytes
+func (c *Cache) start(lane *lane) {
+	for t := lane.next(c.size / 4); t != nil; t = lane.next(c.size / 4) {
+		j := t.queue[0]
+		t.queue[0], t.queue = job{}, t.queue[1:]
+		c.requests, t.requests, t.bytes = c.requests+1, t.requests+1, t.bytes+j.bytes
 		request, contents, errs := requestOf(j.store, j.parts), make([]*volume.Content, len(j.parts)), make([]error, len(j.parts))
 		c.stats.Requests, c.stats.Bytes = c.stats.Requests+1, c.stats.Bytes+uint64(request.Length)
 		c.fetch(request, func(stored []byte, err error) {
@@ -275,9 +284,9 @@ func (c *Cache) start() {
 				contents[i], errs[i] = j.parts.Open(i, stored, err)
 			}
 		}, func() {
-			c.requests, c.bytes = c.requests-1, c.bytes-j.bytes
+			c.requests, t.requests, t.bytes = c.requests-1, t.requests-1, t.bytes-j.bytes
 			c.land(j, contents, errs)
-			c.start()
+			c.start(lane)
 		})
 	}
 }

@@ -29,8 +29,11 @@ type Log struct {
 	awaited         int  // so many of the planned parts would fill the answer, so they are waited for if there is room to fetch them
 	planning        bool // what is lacking is planned, and not needed
 	failure         error
-	lost            wire.Commit // the last number that needs what has failed
-	located         wire.Commit // the last number that the pass looked for in the archive, or 0
+	lost            wire.Commit      // the last number that needs what has failed
+	located         wire.Commit      // the last number that the pass looked for in the archive, or 0
+	wide            bool             // its reader takes much of the log
+	prefix          []byte           // of such a reader
+	searched        *archived.Volume // the last whose index was asked for that, while planning
 	found           finding
 }
 

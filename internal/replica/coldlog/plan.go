@@ -9,6 +9,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/balance"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/logread"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 // A request takes tens of milliseconds, and a pass about one. So after each pass the Log plans what its reader will need next.
@@ -50,8 +51,10 @@ func (s *stripes) stride(stripe uint64) uint64 {
 
 // Plan follows the pass of one query. It reports whether that is wide, and so had better wait for a full answer than take a small one.
 func (l *Log) Plan(q *logread.Query, layout balance.Stripes) (wide bool) {
-	if l.located == 0 || l.failure != nil || q.Limit != 0 && q.Limit <= fewRecords {
-		return false // it has not come to read the archive, or cannot
+	if l.failure != nil || q.Limit != 0 && q.Limit <= fewRecords {
+		return false
+	} else if l.planParcels(q.Upcoming); l.located == 0 {
+		return false // it has not come to read the rest of the archive
 	}
 	from := max(q.After, l.located-1)
 	if l.found == sparse {
@@ -61,6 +64,7 @@ func (l *Log) Plan(q *logread.Query, layout balance.Stripes) (wide bool) {
 	if wide = l.found == dense || len(q.Prefix) == 0; !wide {
 		return false
 	}
+	l.prefix, l.wide = q.Prefix, true
 	if l.planning = true; l.Lacks() {
 		l.want(from, min(q.End(), layout.End(from)), min(q.AnswerBytes(), l.cache.size/aheadShare))
 		l.awaited = len(l.planned)
@@ -74,9 +78,25 @@ func (l *Log) Plan(q *logread.Query, layout balance.Stripes) (wide bool) {
 	return true
 }
 
+// planParcels asks for the entries that have kept records.
+func (l *Log) planParcels(ops []vsr.Op) {
+	for room := l.cache.size / aheadShare; len(ops) > 0 && room > 0; ops = ops[1:] {
+		l.planning, l.wide = true, true
+		if v := l.ofOp(ops[0]); v == nil {
+			continue
+		} else if r, err := l.open(v); err == nil {
+			if rows, _ := r.RowsFrom(ops[0]); len(rows) > 0 {
+				r.Prefetch(rows[0])
+				room -= int(rows[0].Bytes)
+			}
+		}
+		room -= blockOverhead
+	}
+}
+
 // PlanAll has the log after a commit number read ahead.
 func (l *Log) PlanAll(after, until wire.Commit) {
-	l.planning = true
+	l.planning, l.wide = true, true
 	l.want(after, until, l.cache.size/aheadShare)
 }
 
@@ -87,6 +107,10 @@ func (l *Log) want(after, through wire.Commit, room int) int {
 		var rows []volume.Row
 		if err == nil {
 			rows, err = r.RowsAt(after + 1)
+		}
+		if v := &volumes[0]; r.Head != nil && len(l.prefix) > 0 && v != l.searched { // its pass will ask the index before it reads a block
+			l.searched = v
+			_, _, _, _ = r.Find([][]byte{l.prefix})
 		}
 		for err == nil && len(rows) > 0 {
 			n := 0

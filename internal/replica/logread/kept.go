@@ -54,6 +54,8 @@ const (
 	// That takes 4 bytes of memory for each topic of each parcel. Of more than
 	// listedParcels, only those of at most narrowTopics are listed.
 	listedParcels = 1 << 13
+	// upcomingParcels bounds Query.Upcoming.
+	upcomingParcels = 256
 )
 
 func topicHash(topic []byte) uint32 { return uint32(xxh3.Hash(topic)) }
@@ -152,6 +154,11 @@ func (r *Reader) takeKept(q *Query, budget *int) error {
 		records, err := r.unpack(p)
 		if err != nil {
 			q.Unpacking = p.Last
+			for next := i + 1; next < min(len(parcels), i+upcomingParcels) && parcels[next].First <= min(end, q.newest); next++ {
+				if !parcels[next].lacks(topics) {
+					q.Upcoming = append(q.Upcoming, parcels[next].Op)
+				}
+			}
 			return err
 		}
 		for j := range records {

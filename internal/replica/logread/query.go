@@ -8,6 +8,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/views"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 const (
@@ -29,6 +30,8 @@ type Query struct {
 	Answer wire.Delivery
 	// Unpacking is the last record of the parcel that could not be read, if that ended the pass.
 	Unpacking wire.Commit
+	// Upcoming are then the entries with the next parcels that it needs.
+	Upcoming []vsr.Op
 
 	end          wire.Commit // the last commit number to look at
 	limit, room  int         // on len(Frame)
@@ -53,7 +56,7 @@ type Query struct {
 func (q *Query) begin(v *View) {
 	q.Frame = slices.Grow(q.Frame[:0], wire.DeliveryHeadSize)[:wire.DeliveryHeadSize]
 	q.Answer = wire.Delivery{ID: q.ID, Result: wire.OK, Through: max(q.After, v.Floor), Floor: max(v.Floor, v.Gone), Head: v.Commit}
-	q.end, q.done, q.Unpacking = min(cmp.Or(q.Until, v.Commit), v.Commit), false, 0
+	q.end, q.done, q.Unpacking, q.Upcoming = min(cmp.Or(q.Until, v.Commit), v.Commit), false, 0, nil
 	q.limit = int(min(cmp.Or(q.MaxBytes, DefaultBytes), maxBytes))
 	q.room = int(min(cmp.Or(q.Room, wire.MaxFrame), wire.MaxFrame)) - wire.DeliveryTailSize
 	q.views, q.sift, q.sifted, q.discards, q.discarded = v.Views, 0, false, v.Discards, 0
