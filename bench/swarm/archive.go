@@ -11,6 +11,9 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strconv"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -18,10 +21,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/s3test"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/replica/archived"
 )
 
 // archiveOptions say what happens to a cluster whose records move to an archive while its consumer is away.
@@ -45,6 +50,7 @@ type archive struct {
 	cluster *local.Cluster
 	server  *s3test.Server
 	hung    atomic.Int64 // until when, in Unix nanoseconds
+	sizes   sync.Map     // of the objects that it has been sent, by catalog.Piece
 	ends    []func() error
 
 	// The consumer read the archive between these times of the measured load.
@@ -72,7 +78,16 @@ func startStore(ctx context.Context, o *options) (*archive, error) {
 		return nil, errors.Join(err, a.close())
 	}
 	a.ends, o.archive.url = append(a.ends, func() error { a.server.Close(); return nil }), a.server.URL("swarm")
-	a.server.Intercept(func(*http.Request) bool {
+	a.server.Intercept(func(r *http.Request) bool {
+		if _, name, _ := strings.Cut(r.URL.Path, "/swarm/"); r.Method == http.MethodPut {
+			size, err := strconv.ParseInt(r.Header.Get("X-Amz-Decoded-Content-Length"), 10, 64)
+			if err != nil {
+				size = r.ContentLength
+			}
+			if p, ok := catalog.ParsePiece(name); ok && p.Prefix == catalog.LogPrefix {
+				a.sizes.Store(p, size)
+			}
+		}
 		time.Sleep(max(0, time.Until(time.Unix(0, a.hung.Load()))) + o.archive.delay)
 		return false
 	}, nil)
@@ -112,7 +127,6 @@ func (a *archive) turnOn(ctx context.Context, c *local.Cluster) (err error) {
 // A standing is what the replicas say of the archive.
 type standing struct {
 	floor, fetched, requests uint64
-	bytes                    int64
 }
 
 func (a *archive) standing(ctx context.Context) (all standing, _ error) {
@@ -121,7 +135,7 @@ func (a *archive) standing(ctx context.Context) (all standing, _ error) {
 		if err != nil {
 			return all, err
 		} else if own := s.Archive; own != nil {
-			all = standing{max(all.floor, own.LocalFloor), all.fetched + own.FetchedBytes, all.requests + own.Requests, max(all.bytes, own.Bytes)}
+			all = standing{max(all.floor, own.LocalFloor), all.fetched + own.FetchedBytes, all.requests + own.Requests}
 		}
 	}
 	return all, nil
@@ -151,14 +165,23 @@ func (a *archive) play(ctx context.Context, measured time.Time, reader *auditor)
 	if err := errors.Join(a.readOneMeter(ctx), a.returnGateways(ctx, commands), a.hang(ctx)); err != nil {
 		return err
 	}
-	var archived standing
-	cost, fetched, err := a.cost(ctx, func(before standing) error {
-		archived, a.from = before, time.Since(measured)
-		return reader.readWhile(ctx, func(b *client.Batch) bool { return b.Through < before.floor })
+	list, _, err := a.cluster.Admin.Volumes(ctx)
+	if err != nil {
+		return err
+	}
+	cost, fetched, err := a.cost(ctx, func(standing) error {
+		a.from = time.Since(measured)
+		defer func() { a.until = time.Since(measured) }()
+		return reader.readWhile(ctx, func(b *client.Batch) bool { return b.Through < uint64(list.Local()) })
 	})
-	a.until = time.Since(measured)
-	fmt.Printf("return: %d archived records at %.0f records/s; for %s replicas fetched %s, or %.2f times that\n",
-		reader.stored.count, float64(reader.stored.count)/(a.until-a.from).Seconds(), config.Size(archived.bytes).Rounded(), cost, fetched/float64(archived.bytes))
+	var stored int64 // which is known only of a store that this has started
+	for piece, size := range a.sizes.Range {
+		if p := piece.(catalog.Piece); len(archived.ClaimsOf(list.Proved(), "").Within(archived.Claim{First: p.First, Last: p.Last})) > 0 {
+			stored += size.(int64)
+		}
+	}
+	fmt.Printf("return: %d archived records at %.0f records/s; for %s in the store, replicas fetched %s, or %.2f times that\n",
+		reader.stored.count, float64(reader.stored.count)/(a.until-a.from).Seconds(), config.Size(stored).Rounded(), cost, fetched/float64(stored))
 	return err
 }
 
