@@ -43,6 +43,7 @@ func (p *Plan) needsInjection() bool {
 type saboteur struct {
 	plan    *Plan
 	cluster *local.Cluster
+	archive *archive // nil if it has none
 	group   int
 	start   time.Time
 	victims map[scenario.TargetKind][]*victim
@@ -75,7 +76,7 @@ func (s *saboteur) until(ctx context.Context, t float64) error {
 // run returns when every event from a time on has been performed and undone. It leaves the splits to its gang.
 func (s *saboteur) run(ctx context.Context, from float64) error {
 	events := slices.DeleteFunc(s.plan.clusterEvents(), func(e scenario.Event) bool {
-		return e.On == scenario.OnEdges && s.group > 0 || e.Action == scenario.Split || e.At.Lo < from
+		return (e.On == scenario.OnEdges || e.On == scenario.OnArchive) && s.group > 0 || e.Action == scenario.Split || e.At.Lo < from
 	})
 	slices.SortStableFunc(events, func(a, b scenario.Event) int { return cmp.Compare(a.At.Lo, b.At.Lo) })
 	group, ctx := errgroup.WithContext(ctx)
@@ -99,6 +100,9 @@ func (s *saboteur) run(ctx context.Context, from float64) error {
 func (s *saboteur) beginAll(ctx context.Context, group *errgroup.Group, e *scenario.Event) error {
 	s.aiming.Lock()
 	defer s.aiming.Unlock()
+	if e.On == scenario.OnArchive {
+		return s.strikeArchive(ctx, group, e)
+	}
 	primary := s.primaryAt(ctx, e.At.Lo)
 	for _, part := range s.partsOf(ctx, e) {
 		if err := s.begin(ctx, group, part, primary); err != nil {

@@ -81,6 +81,7 @@ type runner struct {
 	work    string
 	cluster config.Cluster
 	own     *local.Cluster // nil if the cluster was already running
+	archive *archive       // of its own cluster, if the scenario has one
 	outside []record.Fault
 	// wholeLog, if set, is a disk budget under which the replicas can be read after the run.
 	wholeLog config.Size
@@ -107,7 +108,7 @@ func (r *runner) play(ctx context.Context) (_ []*record.Record, err error) {
 	defer cancel()
 	r.own, err = local.Start(starting, local.Options{
 		Binary: r.Binary, Dir: filepath.Join(r.work, "cluster"), Groups: r.ReplicationGroups, Commands: r.commands(), Replicas: r.Replicas, Edges: edges,
-		DiskBudget: cmp.Or(r.wholeLog, config.DefaultDiskBudget) + r.checkpointRoom(), Sessions: r.TableCap, Lease: r.Lease, Limits: r.setLimits, Faults: r.needsInjection(), Seed: r.Seed,
+		DiskBudget: cmp.Or(config.Size(r.Archive), r.wholeLog, config.DefaultDiskBudget) + r.checkpointRoom(), Sessions: r.TableCap, Lease: r.Lease, Limits: r.setLimits, Faults: r.needsInjection(), Seed: r.Seed,
 	})
 	if err != nil {
 		return nil, err
@@ -123,6 +124,13 @@ func (r *runner) play(ctx context.Context) (_ []*record.Record, err error) {
 	r.cluster = r.own.Config
 	if err := r.holdCommands(ctx); err != nil {
 		return nil, fmt.Errorf("telling the cluster of its listeners: %w", err)
+	}
+	if r.Archive > 0 {
+		r.archive = &archive{binary: r.Binary, cluster: r.own, dir: r.work}
+		defer func() { err = errors.Join(err, r.archive.close(ctx, r.Progress)) }()
+		if err := r.archive.open(starting); err != nil {
+			return nil, err
+		}
 	}
 	return r.playParts(ctx)
 }

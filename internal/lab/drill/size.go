@@ -92,7 +92,7 @@ const heavyRate = 50_000
 func (p *Plan) budgetForWholeLog(dir string, replicas int) config.Size {
 	free, err := vfs.OS(dir).Free()
 	disturbed := slices.ContainsFunc(p.clusterEvents(), func(e scenario.Event) bool { return e.Action != scenario.Cap })
-	if err != nil || disturbed || p.peakRate() < heavyRate {
+	if err != nil || disturbed || p.Archive > 0 || p.peakRate() < heavyRate {
 		return 0
 	}
 	// About what the log spends beside payloads, on a write and on a frame with a registration.

@@ -104,6 +104,7 @@ func (g *gang) run(ctx context.Context) error {
 func (g *gang) enlist(ctx context.Context, replicas []*local.Replica, client *admin.Client, from float64) {
 	group := len(g.saboteurs)
 	s := newSaboteur(g.Plan, g.own, group, g.start, func() int { return g.watching[group].Progress().Primary })
+	s.archive = g.archive
 	s.aimAt(replicas)
 	s.admin.Store(client)
 	g.saboteurs = append(g.saboteurs, s)

@@ -10,7 +10,7 @@ import (
 // Action is what an event does.
 type Action string
 
-// Actions on gateways. A consumer accepts Outage and Reboot.
+// Actions on gateways. A consumer accepts Outage and Reboot, and an archive Outage.
 const (
 	Outage     Action = "outage"
 	Disconnect Action = "disconnect"
@@ -22,7 +22,7 @@ const (
 	Surge      Action = "surge"
 )
 
-// Actions on replicas. An edge accepts Kill, Restart, Pause, Slow and Cap.
+// Actions on replicas. An edge accepts Kill, Restart, Pause, Slow and Cap, and an archive Kill.
 const (
 	Kill      Action = "kill"
 	PowerLoss Action = "power_loss"
@@ -49,6 +49,7 @@ const (
 	OnReplicas TargetKind = "replica"
 	OnEdges    TargetKind = "edge"
 	OnSite     TargetKind = "site"
+	OnArchive  TargetKind = "archive"
 )
 
 var actionsOn = map[TargetKind][]Action{
@@ -57,6 +58,7 @@ var actionsOn = map[TargetKind][]Action{
 	OnReplicas: {Kill, PowerLoss, Restart, Pause, Partition, Deafen, Wipe, OldDisk, Slow, Cap, SlowDisk, Resize, Split},
 	OnEdges:    {Kill, Restart, Pause, Slow, Cap},
 	OnSite:     {Kill, PowerLoss, Pause},
+	OnArchive:  {Outage, Kill},
 }
 
 // Event is something that happens to a group, a consumer, some replicas, some edges or a site.
@@ -80,8 +82,8 @@ type Event struct {
 	Rate, StreamRate int64
 }
 
-// OnCluster reports whether the event acts on replicas, edges or a site.
-func (e *Event) OnCluster() bool { return e.On == OnReplicas || e.On == OnEdges || e.On == OnSite }
+// OnCluster reports whether the event acts on replicas, edges, a site or the archive.
+func (e *Event) OnCluster() bool { return e.On != OnGroup && e.On != OnConsumer }
 
 var (
 	replicaSelector = regexp.MustCompile(`^(?:primary|all|(backup)([1-4])|(replica)([0-4]))$`)

@@ -45,6 +45,7 @@ func Parse(text []byte) (*Scenario, error) {
 		TableCap: int(top.number("table_cap", 65536, integers(1, maxCount))),
 		Sites:    int(top.number("sites", 1, integers(1, maxSites))),
 		Replicas: int(top.number("replicas", 5, integers(3, 5))),
+		Archive:  int64(top.number("archive", 0, integers(16<<20, 1<<50))),
 	}
 	if s.Replicas == 4 {
 		top.fail("replicas", "a group has 5 replicas or 3")
@@ -259,6 +260,12 @@ func (s *Scenario) parseTarget(t *table, e *Event) {
 		}
 		if i := s.consumer(name); i >= 0 {
 			e.On, e.Index = OnConsumer, i
+			return
+		}
+		if name == string(OnArchive) {
+			if e.On = OnArchive; s.Archive == 0 {
+				t.fail("target", `%q needs one: set "archive" at the top of the file`, name)
+			}
 			return
 		}
 		if siteSelector.MatchString(name) {

@@ -19,7 +19,8 @@ type Scenario struct {
 	TableCap  int
 	Replicas  int // with which each group of a new cluster begins
 	Sites     int
-	Warm      bool // see Overrides
+	Archive   int64 `json:",omitempty"` // the disk budget of a new cluster that is to have one, or 0
+	Warm      bool  // see Overrides
 	Groups    []Group
 	Consumers []Consumer
 	Listeners []Listeners
