@@ -81,8 +81,8 @@ func (a *archive) close(ctx context.Context, progress io.Writer) error {
 	var fetched uint64
 	for _, group := range a.cluster.Groups {
 		for _, r := range group.Status(ctx).Replicas {
-			if r.Status.Archive != nil {
-				fetched += r.Status.Archive.FetchedBytes
+			if r.Archive != nil {
+				fetched += r.Archive.FetchedBytes
 			}
 		}
 	}
