@@ -14,6 +14,7 @@ import (
 
 // With an archive, the primary first tries to keep the unread records of an old stretch, which costs no request. So it begins
 // that at the budget over keepFromArchived, and has volumes proved once it is blocked, or they lie archiveEighths of the budget back.
+// Large checkpoints leave the log less, so three quarters of the budget in use are cause enough too.
 const (
 	keepFromArchived = 3
 	archiveEighths   = 3
@@ -110,7 +111,7 @@ func (a *archivist) doubters(v *archived.Volume) (replicas []int) {
 func (a *archivist) wanted(through wire.Commit) bool {
 	n, keeping := a.node, &a.node.applied.keeping
 	return through <= n.applied.archive.Ripe && (n.term.refusing || n.term.keeper.blocked || through > keeping.Swept ||
-		keeping.Behind(through) >= n.keepingBudget()/8*archiveEighths || n.budget.Crowded() || n.health.FullBackupsBudget() > 0)
+		keeping.Behind(through) >= n.keepingBudget()/8*archiveEighths || n.budget.Used >= n.keepingBudget()/4*3 || n.budget.Crowded() || n.health.FullBackupsBudget() > 0)
 }
 
 // ArchiveNeeds returns, at the primary, what the group needs of each store, by its URL. The claims hold for all later states too.
