@@ -311,7 +311,7 @@ func (w *worker) take(datagram []byte) error {
 		return fmt.Errorf("a reply of kind %d does not open", reply.Kind)
 	}
 	switch reply.Frame.Type() {
-	case wire.TypeHeld, wire.TypeCutOff:
+	case wire.TypeHeld, wire.TypeCutOff, wire.TypeDropped: // it is repeated in time
 		return nil
 	case wire.TypePong:
 		var m wire.Pong

@@ -502,7 +502,7 @@ var bugs = append(clockBugs, []bug{
 	},
 	{
 		"stretch: an edge reads past its end", "internal/edge/reads/scan.go",
-		"After: r.After, Until: r.Until,", "After: r.After,",
+		"After: r.After, Until: c.scanEnd(r),", "After: r.After,",
 	},
 	{
 		"a duplicate is shown to a consumer", "internal/replica/broker/decode.go",
