@@ -30,17 +30,22 @@ const (
 	wideAnswer = 64 << 10
 )
 
-// inArchive reports whether a reader's next records seem to be there. It then reads each stripe at one backup, which alone fetches that.
+// inArchive reports whether a reader's next records seem to be there. A wide one then reads each stripe at one backup, which alone fetches that.
 func (c *Core) inArchive(r *reader) bool {
 	s := &c.scans.sighting
 	near := !r.sourced && r.After != 0 && c.now-s.at < sightingLife && s.through != 0 && r.After < s.through+sightingStripes*wire.Commit(c.stripes())
 	return r.Replica == 0 && (r.archived || near)
 }
 
+// wide reports whether it seems to read most of the log: its answers are large, or it reads a stretch for a consumer that is far behind.
+func (r *reader) wide() bool {
+	return r.size >= wideAnswer || r.Until != 0 && r.Ahead != 0 && !r.sourced
+}
+
 // scanEnd returns the Until of a reader's next scan. A wide one stops at the end of a stripe of the archive.
 func (c *Core) scanEnd(r *reader) wire.Commit {
 	end := c.stripes().End(r.After)
-	if wide := r.size >= wideAnswer || !r.sourced && r.Until != 0; !wide || r.uncut || !c.inArchive(r) || r.Until != 0 && r.Until < end || r.sourced && end > r.head {
+	if !r.wide() || r.uncut || !c.inArchive(r) || r.Until != 0 && r.Until < end || r.sourced && end > r.head {
 		return r.Until
 	}
 	return end

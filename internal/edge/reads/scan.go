@@ -99,7 +99,7 @@ func (c *Core) askPiece(r *reader, m *wire.Fetch, preferred int) *piece {
 	switch {
 	case r.Replica == 0 && r.unable != 0:
 		index, ok = c.replicas.chooseBut(c.now, r.unable, s.load)
-	case r.striped() || c.inArchive(r):
+	case r.striped() || c.inArchive(r) && (m.Until != r.Until || r.wide()): // a narrow reader stays with the replica that has fetched ahead for it
 		if index, ok = c.stripeReplica(m.After, c.inArchive(r)), true; index < 0 {
 			index, ok = c.replicas.choose(c.now, -1, s.load)
 		}

@@ -58,7 +58,8 @@ func (w *World) addArchive() {
 	r := w.rand
 	w.cluster.archive = &archive{
 		w: w, store: newObjectStore(w), wanted: true, bytes: pick[int64](r, 1000, 3000, 6000), cache: pick(r, 64<<10, 1<<20), catalog: catalog.Catalog{NextChain: 1},
-		shape: volume.Shape{Block: pick(r, 1, 400, 2000), Leaf: pick(r, 1, 30, 1000), Object: pick(r, 100, 4000), Fanout: pick(r, 2, 4, 256)},
+		// A page may take a seventh of the smaller cache, where a real one takes a four-thousandth.
+		shape: volume.Shape{Block: pick(r, 1, 400, 2000), Leaf: pick(r, 1, 30, 1000), Object: pick(r, 100, 4000), Fanout: pick(r, 2, 4, 48)},
 	}
 }
 

@@ -29,6 +29,7 @@ const (
 	failureLife = 2 * time.Second
 	// recheckEvery is how often a damaged part is read again, to see whether it has been put back.
 	recheckEvery = 5 * time.Second
+	staleAfter   = 500 * time.Millisecond
 	// cacheLife is how long the cache outlasts its last use.
 	cacheLife = 30 * time.Second
 )
@@ -121,6 +122,9 @@ type Cache struct {
 	// Each has a third of a full cache, and more while the others have no use for theirs. So neither reading ahead nor a flood of entries can push out what a read has needed so far.
 	ahead, pages, entries lru
 	uses                  uint64 // so far
+	// What was last used by stale has no claim to a share. That lags by one to two staleAfter.
+	stale, marked uint64
+	markedAt      time.Duration
 
 	lanes     map[string]*lane // by store
 	requests  int              // under way in all
@@ -194,15 +198,16 @@ func (c *Cache) Supply(l *Log, ready func()) *Wait {
 	c.asked = c.now()
 	w := &Wait{ready: ready}
 	var lanes []*lane
-	enqueue := func(j job) {
+	enqueue := func(j job, first bool) {
 		lane := c.laneTo(j.store)
 		if t := lane.of(l.wide); len(t.queue) < maxQueued {
-			t.queue, lanes = append(t.queue, c.reserve(j)), append(lanes, lane)
+			t.add(c.reserve(j), first)
+			lanes = append(lanes, lane)
 		}
 	}
 	c.mu.Lock()
 	for _, j := range c.jobsFor(l.needed) {
-		enqueue(j)
+		enqueue(j, l.resumed && !l.wide)
 	}
 	for i := range l.needed {
 		if s := c.slots[l.needed[i].key()]; s == nil {
@@ -217,7 +222,7 @@ func (c *Cache) Supply(l *Log, ready func()) *Wait {
 		if bytes += j.bytes; t.requests+len(t.queue) >= MaxRequests/2 || t.bytes+bytes > c.size/8 {
 			break
 		}
-		enqueue(j)
+		enqueue(j, false)
 	}
 	for i := range l.planned[:l.awaited] {
 		if s := c.slots[l.planned[i].key()]; s != nil && s.content == nil && s.err == nil {
@@ -347,9 +352,9 @@ func (c *Cache) recheck(list archived.List) {
 // shrink drops contents until they take at most so many bytes. The caller holds c.mu.
 func (c *Cache) shrink(bytes int) {
 	for c.ahead.bytes+c.pages.bytes+c.entries.bytes > bytes {
-		var from *lru // of those that have more than their share, the one that has gone unused for longest
+		var from *lru // of those that have more than their share or a stale part, the one that has gone unused for longest
 		for _, l := range [...]*lru{&c.ahead, &c.pages, &c.entries} {
-			if l.bytes > bytes/3 && (from == nil || l.oldestUse() < from.oldestUse()) {
+			if (l.bytes > bytes/3 || l.Len() > 0 && l.oldestUse() <= c.stale) && (from == nil || l.oldestUse() < from.oldestUse()) {
 				from = l
 			}
 		}
@@ -370,6 +375,9 @@ func (c *Cache) Tick(list archived.List) {
 	now := c.now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if now-c.markedAt >= staleAfter {
+		c.stale, c.marked, c.markedAt = c.marked, c.uses, now
+	}
 	for ; len(c.failures) > 0 && now-c.failures[0].failed >= failureLife; c.failures = c.failures[1:] {
 		delete(c.slots, c.failures[0].key)
 	}

@@ -1,5 +1,7 @@
 package coldlog
 
+import "slices"
+
 // A lane has the requests to one store, so one that hangs holds up no other. Narrow readers go first.
 // Neither they nor wide ones may take more than three quarters of it, so neither waits for the other's requests to end.
 type lane struct{ narrow, wide turns }
@@ -15,6 +17,15 @@ func (l *lane) of(wide bool) *turns {
 		return &l.wide
 	}
 	return &l.narrow
+}
+
+// add queues a request. One that goes first lets a read that has begun finish within its patience.
+func (t *turns) add(j job, first bool) {
+	at := len(t.queue)
+	if first {
+		at = 0
+	}
+	t.queue = slices.Insert(t.queue, at, j)
 }
 
 // next returns the turns whose first request may begin, or nil. All may take so many bytes.

@@ -18,6 +18,8 @@ import (
 // A Log is a group's whole log, for one pass: the proved volumes, and after them the disk.
 // It implements logread.Log, logread.Index and logread.Archive. What the cache lacks gives ErrPending.
 type Log struct {
+	held          map[key]*volume.Content // what its read has needed so far: see Resume
+	resumed       bool
 	cache         *Cache
 	decoder       logread.Decoder
 	disk          logread.Log
@@ -48,7 +50,15 @@ const (
 
 // NewLog returns one with the volumes of a state that has been applied. The decoder gives their dates.
 func NewLog(c *Cache, list archived.List, decoder logread.Decoder, disk logread.Log, index logread.Index) *Log {
-	return &Log{cache: c, decoder: decoder, disk: disk, Index: index, volumes: list.Proved(), local: list.Local()}
+	return &Log{cache: c, decoder: decoder, disk: disk, Index: index, volumes: list.Proved(), local: list.Local(), held: map[key]*volume.Content{}}
+}
+
+// Resume gives a new Log the parts that an earlier pass of the same read has used. So a read that waits for one part
+// after another finishes, however busy the cache is. It holds them only for as long as it is parked.
+func (l *Log) Resume(earlier *Log) {
+	if earlier != nil {
+		l.held, l.resumed = earlier.held, true
+	}
 }
 
 // Lacks reports whether the pass needed a part that has yet to be fetched.
@@ -82,7 +92,12 @@ func (s source) Load(parts ...volume.Part) (contents []*volume.Content, err erro
 	for _, p := range parts {
 		w := want{s.volume.Store, s.volume.Last, p}
 		content, failure := l.cache.get(&w, !l.planning)
+		if held := l.held[w.key()]; held != nil {
+			content, failure = held, nil
+		}
 		switch {
+		case content != nil && !l.planning:
+			l.held[w.key()] = content
 		case !errors.Is(failure, ErrPending):
 		case l.planning:
 			l.planned = append(l.planned, w)

@@ -52,6 +52,7 @@ func (s *Scheduler) passArchive() {
 				break
 			}
 			log := coldlog.NewLog(s.config.Archive, list, scan.decoder, scan, s.index)
+			log.Resume(r.lacked)
 			scan.reader.Use(log, log)
 			scan.bytes = 0
 			scan.serveTogether([]*read{r})
@@ -79,6 +80,9 @@ func (s *Scheduler) visited(r *read, v archiveVisit) {
 	})
 	stuck := a.Result == wire.RetryLater || a.Result == wire.OK && a.Through == r.After && !a.Full
 	waits := v.log.Lacks() && (stuck || v.wide && a.Result == wire.OK && !a.Full) && s.host.Now() < r.began+storePatience
+	if r.lacked = nil; waits {
+		r.lacked = v.log
+	}
 	switch failure := v.failure; {
 	case r.link.Send == nil:
 	case waits && p.wait == nil: // it has come meanwhile

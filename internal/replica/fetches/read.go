@@ -9,6 +9,7 @@ import (
 	"corvale.example/harrowgate/internal/base/prefixes"
 	"corvale.example/harrowgate/internal/base/spare"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/coldlog"
 	"corvale.example/harrowgate/internal/replica/logread"
 )
 
@@ -84,6 +85,7 @@ type read struct {
 	deadline time.Duration
 	ready    time.Duration // since when it has waited for a pass that gets it somewhere
 	caughtUp bool          // it has found nothing through After
+	lacked   *coldlog.Log  // of its last pass, while it waits for the archive
 }
 
 func (r *read) room() int { return int(min(cmp.Or(r.Room, wire.MaxFrame), wire.MaxFrame)) }

@@ -120,8 +120,8 @@ func (r *Reader) serveKept(queries []*Query) (err error) {
 	slices.SortStableFunc(below, func(a, b *Query) int { return cmp.Compare(a.Answer.Through, b.Answer.Through) })
 	budget := passBytes
 	for _, q := range below {
-		failed := r.takeKept(q, &budget)
-		if failed != nil && q.Answer.Count == 0 {
+		from := q.Answer.Through
+		if failed := r.takeKept(q, &budget); failed != nil && q.Answer.Through == from { // otherwise its next pass meets that again
 			q.refuse(wire.RetryLater)
 			err = failed
 		}
