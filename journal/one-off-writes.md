@@ -1,5 +1,7 @@
 # One-off writes, and receipts that stay in place
 
+[A later entry](applying-from-summaries.md) lets short bursts pass, replaces `PassOne`, and traces the slow seconds.
+
 ## The problem
 
 One core applies a group's log. A meter's write took it 1.4 to 1.5 µs on an idle machine of 32 cores, so a group carried about 700,000 a second. The aim was twice that, and a replica of ten million listening gateways in 5 GiB.
