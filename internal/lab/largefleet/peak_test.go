@@ -69,14 +69,10 @@ func BenchmarkPeak(b *testing.B) {
 		l.meters, l.start, l.phase = g.parts[i], start, float64(i)/links
 		running.Go(l.run)
 	}
-	var memory []uint64
-	running.Go(func() error {
-		for due := *peakLength / peakParts; due <= *peakLength; due += *peakLength / peakParts {
-			time.Sleep(due - time.Since(start))
-			memory = append(memory, g.Replicas[primary].Usage().PeakMemory>>20)
-		}
-		return nil
-	})
+	memory := make(chan uint64, peakParts)
+	for part := 1; part <= peakParts; part++ {
+		defer time.AfterFunc(*peakLength/peakParts*time.Duration(part), func() { memory <- g.Replicas[primary].Usage().PeakMemory >> 20 }).Stop()
+	}
 	if err := running.Wait(); err != nil {
 		b.Fatal(err)
 	}
@@ -92,7 +88,11 @@ func BenchmarkPeak(b *testing.B) {
 	}
 	reportPeak(b, all[:], took, before, after)
 	if *peakLength > longPeak {
-		b.Logf("the primary's peak memory after each part was %v MiB", memory)
+		var peaks [peakParts]uint64
+		for i := range peaks {
+			peaks[i] = <-memory
+		}
+		b.Logf("the primary's peak memory after each part was %v MiB", peaks)
 	}
 }
 
