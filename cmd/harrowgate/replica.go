@@ -1,9 +1,11 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -13,6 +15,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/standby"
 	"corvale.example/harrowgate/internal/replica/replicaserver"
+	"corvale.example/harrowgate/internal/replica/spareserver"
 )
 
 // replicaSteps are the processors that a replica uses while those keep up. On a single one, writes wait behind its applying
@@ -33,10 +36,24 @@ func newReplicaCommandWith(adjust func(config.Replica, *replicaserver.Options) e
 		Long: `Run a replica until SIGINT or SIGTERM. A primary hands over before it stops.
 
 A replica that starts does not trust its disk to be current: it rejoins through
-the others, or with all of them if no majority kept running.`,
+the others, or with all of them if no majority kept running.
+
+Given a spare's folder, it waits until a group rebuilds a replica there: see "heal".`,
 		Example: "  harrowgate replica --dir /var/lib/harrowgate/replica-0",
 	}
 	return cli.AsNode(cmd, func(dir string, log *slog.Logger) error {
+		follow := sync.OnceFunc(func() { go procs.Follow(cmd.Context(), replicaSteps...) })
+		run := func(ctx context.Context, replica config.Replica, options replicaserver.Options) error {
+			options.Logger = cli.NodeLogger(log, replica.Credential)
+			if err := adjust(replica, &options); err != nil {
+				return err
+			}
+			follow()
+			return adviseOnDisk(replicaserver.Run(ctx, replica, options))
+		}
+		if config.IsSpare(dir) {
+			return spareserver.Run(cmd.Context(), dir, log, run)
+		}
 		replica, err := config.LoadReplica(dir)
 		if err == nil && standby.Waits(dir) {
 			if err = standby.WaitAsReplica(cmd.Context(), replica, cli.NodeLogger(log, replica.Credential)); err != nil || standby.Waits(dir) {
@@ -47,16 +64,14 @@ the others, or with all of them if no majority kept running.`,
 		if err != nil {
 			return err
 		}
-		options := replicaserver.Options{Logger: cli.NodeLogger(log, replica.Credential)}
-		if err := adjust(replica, &options); err != nil {
-			return err
-		}
-		go procs.Follow(cmd.Context(), replicaSteps...)
-		err = replicaserver.Run(cmd.Context(), replica, options)
-		if errors.Is(err, syscall.EIO) {
-			return fmt.Errorf("%w. If this goes on and the file is not in data/, treat the machine as gone. "+
-				"If it is in data/, move data/ aside and start with an empty one, which the other replicas fill; see \"Dead disk or machine\" in the manual", err)
-		}
-		return err
+		return run(cmd.Context(), replica, replicaserver.Options{})
 	})
+}
+
+func adviseOnDisk(err error) error {
+	if errors.Is(err, syscall.EIO) {
+		return fmt.Errorf("%w. If this goes on and the file is not in data/, treat the machine as gone. "+
+			"If it is in data/, move data/ aside and start with an empty one, which the other replicas fill; see \"Dead disk or machine\" in the manual", err)
+	}
+	return err
 }

@@ -15,6 +15,9 @@ import (
 // Announced takes a connection on which one of the group's replicas says where its lineup is, and which of its replicas have moved.
 // The edge turns to that lineup only if it has no primary.
 func (s *Links) Announced(conn *tls.Conn, from pki.Identity) error {
+	if from.Spare != nil {
+		return errors.New("a spare's word on its own seat proves nothing")
+	}
 	var m wire.Lineup
 	limited := conn.SetDeadline(time.Now().Add(dialTimeout))
 	frame, err := wire.ReadFrame(conn, nil, wire.MaxClientFrame)

@@ -19,6 +19,7 @@ type lineup struct {
 	number   uint16
 	book     *config.Book
 	failures [wire.MaxReplicas]atomic.Int64 // of dials
+	linked   [wire.MaxReplicas]atomic.Bool
 	// serving is closed once the links may take frames from the core.
 	serving chan struct{}
 

@@ -23,6 +23,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -169,7 +170,7 @@ func (s *Links) checkReplica(conn *tls.Conn, to *lineup, index int) error {
 		return fmt.Errorf("%s runs %s, which this version does not work beside: stop every node, and upgrade them all", id.Name, wire.TooOld)
 	}
 	peer, _ := pki.PeerIdentity(conn.ConnectionState()) // Identify has read it
-	return cmp.Or(peer.CheckLineup(int(to.number)), s.checkIn(to, index, id))
+	return cmp.Or(peer.CheckLineup(int(to.number)), s.checkIn(to, index, id), to.book.CheckSeat(index, peer))
 }
 
 func (s *Links) checkIn(of *lineup, index int, id edge.Identity) error {
@@ -219,6 +220,8 @@ func (l *link) serve(ctx context.Context, conn *tls.Conn) error {
 		return errors.Join(err, conn.NetConn().Close())
 	}
 	l.speaks = wire.FormatSpoken(conn.ConnectionState().NegotiatedProtocol)
+	l.linked[l.index].Store(true)
+	defer l.linked[l.index].Store(false)
 	ctx, cancel := context.WithCancelCause(ctx)
 	context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })
 	written := make(chan struct{})
@@ -387,9 +390,23 @@ func (l *link) appendPing(frames []byte) []byte {
 	}
 	frames = (&wire.Ping{Token: uint64(heard)}).Append(frames)
 	if l.isCurrent() {
-		frames = l.hub.Core.Uplink.AppendPathTest(now, frames, l.index, l.speaks)
+		frames = l.appendStranded(now, l.hub.Core.Uplink.AppendPathTest(now, frames, l.index, l.speaks))
 	}
 	return frames
+}
+
+// appendStranded appends a wire.Stranded, if there are any. The caller holds the hub.
+func (l *link) appendStranded(now time.Duration, frames []byte) []byte {
+	var m wire.Stranded
+	for index := range l.book.Len() {
+		if _, serves := l.hub.Core.Uplink.Serving(now, index); !serves && l.linked[index].Load() {
+			m.Replicas |= 1 << index
+		}
+	}
+	if m.Replicas == 0 || !l.speaks.Has(rule.Spares) {
+		return frames
+	}
+	return m.Append(frames)
 }
 
 // appendOthers tells a group that has yet to reach the newest format whether the others are ready for it.

@@ -5,6 +5,7 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/registry"
+	"corvale.example/harrowgate/internal/replica/healing"
 )
 
 // The values of [Status.Status].
@@ -96,6 +97,8 @@ type Status struct {
 	ForgetfulMQTT *ForgetfulMQTT `json:"forgetful_mqtt,omitempty"`
 	Backups       []Backup       `json:"backups,omitempty"` // on the primary
 	Archive       *Archive       `json:"archive,omitempty"`
+	// Healing is at a primary, once a spare has been enrolled.
+	Healing *healing.Status `json:"healing,omitempty"`
 
 	// Register is how much of the authority's register the cluster has been told of. See [Followers].
 	Register registry.RegisterMark `json:"register,omitzero"`

@@ -131,6 +131,11 @@ func listenAddress(advertised, listenHost string) string {
 	return net.JoinHostPort(listenHost, port)
 }
 
+// listening returns where a replica binds in order to be reached at a.
+func (a ReplicaAddresses) listening(listenHost string) ReplicaAddresses {
+	return ReplicaAddresses{listenAddress(a.Peer, listenHost), listenAddress(a.Link, listenHost), listenAddress(a.Admin, listenHost), a.Metrics}
+}
+
 var hostName = regexp.MustCompile(`^[A-Za-z0-9_]([A-Za-z0-9_.-]{0,251}[A-Za-z0-9_.])?$`)
 
 // CheckHost reports why other machines could not dial host, if they could not.

@@ -134,16 +134,21 @@ func (b *Book) stands(index int) bool { return b.kept.Residences[index].Since > 
 func (b *Book) Address(index, failures int) string {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	places := b.places(index)
+	return places[failures%len(places)]
+}
+
+// places lists where a replica may be. The caller holds b.mu.
+func (b *Book) places(index int) []string {
 	learnt := b.address(b.kept.Residences[index])
 	if b.stands(index) && learnt != "" && b.kept.Configured[index] == b.configured[index] {
-		return learnt
+		return []string{learnt}
 	}
 	places := []string{b.configured[index], learnt}
 	if index < len(b.former) {
 		places = append(places, b.former[index])
 	}
-	places = slices.DeleteFunc(places, func(address string) bool { return address == "" })
-	return places[failures%len(places)]
+	return slices.DeleteFunc(places, func(address string) bool { return address == "" })
 }
 
 // CheckCertificate refuses a replica's certificate from before its last move.

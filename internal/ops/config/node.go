@@ -28,6 +28,7 @@ type Replica struct {
 
 	TableMemory Size    `toml:"table_memory,omitempty" comment:"Most memory that the tables may grow to."`
 	Forked      *Forked `toml:"forked,omitempty" comment:"This replica first copies the log from other replicas."`
+	Seat        *Seat   `toml:"seat,omitempty" comment:"Its group has rebuilt this replica on a spare."`
 
 	FailureTimeout *Duration `toml:"failure_timeout,omitempty" comment:"How long the primary may be silent or slow before another takes its place."`
 
@@ -56,8 +57,10 @@ func LoadReplica(dir string) (Replica, error) {
 	if err != nil {
 		return Replica{}, err
 	}
-	r.Credential = credential
-	return r, checkCredential(dir, credential, r.Cluster, pki.ReplicaNameIn(credential.Group, r.Index))
+	if r.Credential, err = r.seated(credential); err != nil {
+		return Replica{}, err
+	}
+	return r, checkCredential(dir, r.Credential, r.Cluster, pki.ReplicaNameIn(r.Group(), r.Index))
 }
 
 // DataDir is the folder that holds the replica's log and checkpoint.
@@ -132,7 +135,7 @@ func loadNode(dir string, role pki.Role, into validator) (*pki.Credential, error
 	if err != nil {
 		return nil, err
 	}
-	if credential.Role != role {
+	if credential.Role != role && (credential.Role != pki.RoleSpare || role != pki.RoleReplica) {
 		return nil, fmt.Errorf("%s is the folder of %s, whose role is %s, not %s", dir, credential.Name, credential.Role, role)
 	}
 	return credential, load(filepath.Join(dir, NodeFile), into)

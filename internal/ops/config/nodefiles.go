@@ -17,14 +17,9 @@ func (c Cluster) ReplicaFile(place int) Replica {
 		Peers:      c.PeerAddresses(group.Index),
 		Former:     c.former(c.Place(group.Index, 0), c.Place(group.Index+1, 0), func(r ReplicaAddresses) string { return r.Peer }),
 		DiskBudget: c.DiskBudget,
-		Listen: ReplicaAddresses{
-			Peer:    listenAddress(own.Peer, c.ListenHost),
-			Link:    listenAddress(own.Link, c.ListenHost),
-			Admin:   listenAddress(own.Admin, c.ListenHost),
-			Metrics: own.Metrics,
-		},
-		Limits: c.Limits,
-		Dir:    c.ReplicaDir(place),
+		Listen:     own.listening(c.ListenHost),
+		Limits:     c.Limits,
+		Dir:        c.ReplicaDir(place),
 	}
 }
 

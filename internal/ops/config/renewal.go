@@ -25,7 +25,7 @@ func (r Renewal) GiveTo(own *pki.Credential, vouched ...pki.Pin) error {
 		return err
 	}
 	// A file that an operator has put there for the next start must not be lost, nor be left on the old authority.
-	if onDisk, err := pki.Load(own.File); err != nil || !onDisk.SameGrant(own.Identity) {
+	if onDisk, err := pki.Load(own.File); err != nil || !onDisk.SameGrant(own.AsIssued().Identity) {
 		return cmp.Or(err, errOtherFile)
 	}
 	if err := WritePrivate(own.File, next.PEM()); err != nil {

@@ -204,6 +204,9 @@ func (a *Authority) certify(key crypto.PublicKey, lifetime time.Duration, id Ide
 	if id.Role.serves() && id.Name != VisitorName {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 		template.DNSNames = []string{id.Role.ServerName()}
+		if id.Role == RoleSpare {
+			template.DNSNames = append(template.DNSNames, RoleReplica.ServerName())
+		}
 		for _, host := range hosts {
 			if ip := net.ParseIP(host); ip != nil {
 				template.IPAddresses = append(template.IPAddresses, ip)

@@ -25,6 +25,8 @@ type Credential struct {
 	cert    tls.Certificate
 	trust   *trust
 	adopted atomic.Pointer[Credential]
+	// unseated is the spare's own credential, if this one is from Seated.
+	unseated *Credential
 }
 
 func newCredential(id Identity, expires time.Time, der []byte, key crypto.PrivateKey, t *trust) *Credential {

@@ -39,16 +39,17 @@ const (
 	RoleGateway  Role = "gateway"
 	RoleConsumer Role = "consumer"
 	RoleAdmin    Role = "admin"
+	RoleSpare    Role = "spare" // see spare.go
 )
 
-var roles = []Role{RoleReplica, RoleEdge, RoleGateway, RoleConsumer, RoleAdmin}
+var roles = []Role{RoleReplica, RoleEdge, RoleGateway, RoleConsumer, RoleAdmin, RoleSpare}
 
 // ServerName is the DNS name that every server of this role holds in its
 // certificate. Clients ask for it instead of a host name, so that one TLS
 // session resumes at any edge.
 func (r Role) ServerName() string { return string(r) + ".harrowgate" }
 
-func (r Role) serves() bool { return r == RoleReplica || r == RoleEdge }
+func (r Role) serves() bool { return r == RoleReplica || r == RoleEdge || r == RoleSpare }
 
 func (r Role) inFleet() bool { return r == RoleGateway || r == RoleConsumer }
 
@@ -65,6 +66,8 @@ type Identity struct {
 	Group    wire.Group // of a replica, in a cluster of several
 	Lineup   int        // of a replica: which set of its group's replicas it is one of
 	Replaces [][16]byte // the clusters that an edge's own has replaced: see statement.go
+	// Spare is set for a spare, and for a replica whose seat a spare claims.
+	Spare *Spare
 	// Precedents is set if the issuer could not check Issued against the cluster's date, or the name had been revoked.
 	Precedents wire.Precedents
 	// Transient marks one that a command has made for itself from the folder, and makes again after a rotation.
@@ -146,6 +149,9 @@ func (id Identity) Validate() error {
 	if reservedName.MatchString(id.Name) && !strings.HasPrefix(id.Name, string(id.Role)) {
 		return fmt.Errorf("name %q is reserved for the cluster's own use", id.Name)
 	}
+	if id.Role == RoleSpare && id.Spare == nil {
+		return errors.New(`a spare's certificate needs its addresses; make one with "harrowgate heal add"`)
+	}
 	if len(id.Follow) > 0 && id.Role != RoleGateway {
 		return fmt.Errorf("only a gateway has prefixes to follow; a %s reads its topics", id.Role)
 	}
@@ -166,7 +172,7 @@ func (id Identity) Validate() error {
 
 // The name is the certificate's common name. The rest is its one URI:
 //
-//	harrowgate://CLUSTER/v1/ROLE?issued=NANOSECONDS[&priority=1][&topic=PREFIX]...[&follow=PREFIX]...[&group=INDEX-COUNT-ID][&replaces=CLUSTER]...
+//	harrowgate://CLUSTER/v1/ROLE?issued=NANOSECONDS[&priority=1][&topic=PREFIX]...[&follow=PREFIX]...[&group=INDEX-COUNT-ID][&replaces=CLUSTER]...[&peer=ADDRESS&link=ADDRESS]
 //		[&renewed=NANOSECONDS][&trust=PIN&trust=PIN][&renew=FROM-BY][&origin=CLUSTER][#[after=NANOSECONDS[.NANOSECONDS]...][&revoked=EDGE-NANOSECONDS]...[&transient=1]]
 //
 // The fragment has what clients of version 0.5.0 must pass over. They would take a new part of the query for a change of rights.
@@ -188,6 +194,10 @@ func (id Identity) uri(host [16]byte) *url.URL {
 	}
 	if id.Lineup > 0 {
 		query.Set("lineup", strconv.Itoa(id.Lineup))
+	}
+	if id.Spare != nil {
+		query.Set("peer", id.Spare.Peer)
+		query.Set("link", id.Spare.Link)
 	}
 	fragment, succession := url.Values{}, query
 	if host != id.Cluster {
@@ -262,6 +272,9 @@ func IdentityOf(cert *x509.Certificate) (Identity, error) {
 		Priority: query.Get("priority") == "1",
 		Issued:   issued,
 	}
+	if role == RoleSpare {
+		id.Spare = &Spare{Name: id.Name, Peer: query.Get("peer"), Link: query.Get("link")}
+	}
 	if query.Has("group") {
 		var raw []byte
 		if _, err := fmt.Sscanf(query.Get("group"), "%d-%d-%x", &id.Group.Index, &id.Group.Count, &raw); err != nil || len(raw) != len(id.Group.ID) {
@@ -311,5 +324,5 @@ func PeerIdentity(state tls.ConnectionState) (Identity, error) {
 	if len(state.PeerCertificates) == 0 {
 		return Identity{}, errors.New("the peer sent no certificate")
 	}
-	return IdentityOf(state.PeerCertificates[0])
+	return identityOfChain(state.PeerCertificates)
 }

@@ -92,6 +92,13 @@ func (a *Authority) Verify(cert *x509.Certificate, at time.Time) (Identity, Pin,
 // key is the one that they certify, or nil for c's own. Their authority must be one that c trusts,
 // or one of vouched, which the caller has read in a certificate that c accepts.
 func (c *Credential) Successor(certificates []byte, key crypto.PrivateKey, vouched ...Pin) (*Credential, error) {
+	if seat, _ := seatOf(c.Identity); c.unseated != nil {
+		next, err := c.unseated.Successor(certificates, key, vouched...)
+		if err != nil {
+			return nil, err
+		}
+		return next.Seated(seat)
+	}
 	if key == nil {
 		key = c.cert.PrivateKey
 	}

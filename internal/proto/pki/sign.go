@@ -18,6 +18,8 @@ import (
 // A node signs a message that others pass on. The purpose keeps a signature from being of use anywhere else.
 //
 //	| length 2 | certificate | length 2 | ECDSA signature of the purpose, a zero byte and the message | message |
+//
+// A spare's certificate is followed, within that length, by its claim to a seat.
 
 // Sign returns a message with c's certificate and signature. The key must be one that Issue has made.
 func (c *Credential) Sign(purpose string, message []byte) ([]byte, error) {
@@ -28,8 +30,12 @@ func (c *Credential) Sign(purpose string, message []byte) ([]byte, error) {
 	}
 	digest := sha256.Sum256(signedText(purpose, message))
 	signature, err := key.Sign(rand.Reader, digest[:], crypto.SHA256)
+	chain := c.cert.Certificate[0]
+	if c.unseated != nil {
+		chain = slices.Concat(chain, c.cert.Certificate[len(c.cert.Certificate)-1])
+	}
 	var signed []byte
-	for _, part := range [][]byte{c.cert.Certificate[0], signature} {
+	for _, part := range [][]byte{chain, signature} {
 		signed = append(binary.LittleEndian.AppendUint16(signed, uint16(len(part))), part...)
 	}
 	return append(signed, message...), err
@@ -49,21 +55,24 @@ func signedText(purpose string, message []byte) []byte {
 }
 
 // Verify returns the message in what Sign made, and who signed it. That is a member of c's
-// cluster, whose certificate is valid at a time. It does not check revocation.
+// cluster, whose certificate is valid at a time. It checks neither revocation nor a spare's claim to a seat.
 func (c *Credential) Verify(purpose string, signed []byte, now time.Time) (signer Identity, message []byte, err error) {
 	parts := wire.NewCursor(signed)
 	der := parts.Bytes(int(parts.U16()))
 	signature := parts.Bytes(int(parts.U16()))
 	message = parts.Rest()
-	cert, err := x509.ParseCertificate(der)
-	if err == nil {
-		_, err = c.Current().trust.verify(cert, now)
+	chain, err := x509.ParseCertificates(der)
+	if err == nil && len(chain) == 0 {
+		err = errors.New("it has no certificate")
 	}
 	if err == nil {
-		err = cert.CheckSignature(x509.ECDSAWithSHA256, signedText(purpose, message), signature)
+		_, err = c.Current().trust.verify(chain[0], now)
 	}
 	if err == nil {
-		signer, err = IdentityOf(cert)
+		err = chain[0].CheckSignature(x509.ECDSAWithSHA256, signedText(purpose, message), signature)
+	}
+	if err == nil {
+		signer, err = identityOfChain(chain)
 	}
 	if err == nil && signer.Cluster != c.Cluster {
 		err = errors.New("its signer belongs to another cluster")

@@ -18,8 +18,11 @@ const datePurpose = "harrowgate date"
 // DateWitnesses is how many replicas of one group must do so. That is most of the largest group.
 const DateWitnesses = 3
 
-// WitnessDate returns a replica's statement.
+// WitnessDate returns a replica's statement. One on a spare's certificate makes none, since a client cannot check its seat.
 func (c *Credential) WitnessDate(nonce []byte, date time.Time) ([]byte, error) {
+	if c.Spare != nil {
+		return nil, errors.New("a replica on a spare's certificate is no witness")
+	}
 	return c.Sign(datePurpose, binary.LittleEndian.AppendUint64(slices.Clip(nonce), uint64(date.Unix())))
 }
 
@@ -38,7 +41,7 @@ func (c *Credential) WitnessedDate(cluster [16]byte, statements [][]byte, nonce 
 		date := time.Unix(int64(binary.LittleEndian.Uint64(signed[len(signed)-8:])), 0)
 		// A certificate that had ended before c's began may have been thrown away with its key.
 		signer, message, err := member.Verify(datePurpose, signed, time.Unix(max(date.Unix(), c.Current().Began().Unix()), 0))
-		if err != nil || signer.Role != RoleReplica || len(message) != len(nonce)+8 || !bytes.HasPrefix(message, nonce) {
+		if err != nil || signer.Role != RoleReplica || signer.Spare != nil || len(message) != len(nonce)+8 || !bytes.HasPrefix(message, nonce) {
 			return latest, errors.Join(errNotWitnessed, err)
 		}
 		sets[set{signer.Group, signer.Lineup}], names[signer.Name] = true, true

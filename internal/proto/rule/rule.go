@@ -199,6 +199,7 @@ const (
 
 	Fences Rule = 7 // a primary fences silent replicas, and entries' headers excuse them from cold starts
 	Turns  Rule = 7 // edges may send patient batches in turns, for which the primary waits
+	Spares Rule = 7 // a primary rebuilds lost replicas on spares, whose certificates every node then knows
 
 	// Fleet commands.
 

@@ -18,11 +18,15 @@ const (
 	Limit Kind = "limit"
 	// KafkaTopic is named as Kafka clients know it: see kafka.go.
 	KafkaTopic Kind = "kafka"
-	// Site is named by a host of replicas, in lower case. The value is its site, which only operators read.
+	// Site is named by a host of replicas, in lower case. The value is its site.
 	Site Kind = "site"
 	// Move is named by a replica. The value is where it was last asked to move, and the stamp is when.
 	// The replica's own group adopts it, since a move must work without the first group.
 	Move Kind = "move"
+	// Spare, Seat and Heal belong to package healing. Any group may be the first to log one.
+	Spare Kind = "spare"
+	Seat  Kind = "seat"
+	Heal  Kind = "heal"
 	// Register is named by a copy of the authority's register. The value is that copy's last grant, which only operators read.
 	Register Kind = "register"
 	// Era has one fact, with no value: see Directory.NextEra.

@@ -254,6 +254,9 @@ type Status struct {
 	Handovers
 	// Yielded is for how long its background work has waited for commits.
 	Yielded time.Duration
+	// LogRate is the bytes that it applies in a second, and WritesWait says that background work should make way for them.
+	LogRate    int64
+	WritesWait bool
 }
 
 // Handovers are those that a primary began unasked. The last was to Heir, for Cause.
@@ -266,6 +269,7 @@ type Handovers struct {
 // Status returns the verdict of the last tick.
 func (m *Monitor) Status() Status {
 	s := Status{Margin: m.margin(), Shortage: m.describeShortage(), Handovers: m.handovers, Yielded: m.background.yielded}
+	s.LogRate, s.WritesWait = int64(m.logRate), m.ofPrimary.wait > backgroundWait
 	for i := range m.replicas {
 		v := m.replicas[i].Verdict
 		// It still serves for commits and elections. Where the primary is full too, no failure makes that worse.

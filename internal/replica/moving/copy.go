@@ -66,7 +66,7 @@ func (f *Follower) copyCheckpoint(ctx context.Context) error {
 			}
 			// One that the source has replaced is not paced, since it is dropped with the next.
 			if a.Checkpoint <= a.Chunk.Op {
-				cost = f.timeFor(len(a.Chunk.Data)) >> f.hurry
+				cost = f.timeFor(len(a.Chunk.Data), &a.State) >> f.hurry
 			}
 			r, f.paced = r.following(&a), true
 			whole = r.Offset >= a.Chunk.Size
@@ -219,13 +219,24 @@ func (f *Follower) streamEntries(ctx context.Context, first request, store func(
 		}
 		if len(entries) > 0 {
 			f.reviewSource(a.Primary)
-			cost = min(f.timeFor(size), (entries[len(entries)-1].Time-entries[0].Time)/2)
+			cost = min(f.timeFor(size, &a.State), (entries[len(entries)-1].Time-entries[0].Time)/2)
 		}
 		more, err = store(entries, a.State)
 		return cost, more, err
 	})
 }
 
-func (f *Follower) timeFor(bytes int) time.Duration {
-	return time.Duration(int64(bytes) * int64(time.Second) / f.Rate)
+func (f *Follower) timeFor(bytes int, source *State) time.Duration {
+	return time.Duration(int64(bytes) * int64(time.Second) / f.rateBeside(source))
+}
+
+// writesWeight is how many bytes a second a copy gives up for each that the group logs. The machines carry each of those several times.
+const writesWeight = 5
+
+// rateBeside returns what a group's writes leave of QuietRate, and at least Rate.
+func (f *Follower) rateBeside(source *State) int64 {
+	if source.WritesWait {
+		return f.Rate
+	}
+	return max(f.Rate, f.QuietRate-writesWeight*source.LogRate)
 }

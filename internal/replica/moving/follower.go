@@ -67,9 +67,11 @@ type Follower struct {
 	Lineup vsr.Lineup // its own
 	Home   int        // the source that it prefers
 	Rate   int64      // bytes a second
-	Book   Book       // of the sources
-	Clock  Clock
-	Disk   vsr.Disk
+	// QuietRate, if it is set, is the rate while the group takes no writes: see rateBeside.
+	QuietRate int64
+	Book      Book // of the sources
+	Clock     Clock
+	Disk      vsr.Disk
 	// Dial connects to the source at an address, as a follower.
 	Dial func(ctx context.Context, replica int, address string) (net.Conn, error)
 	// Tell is given a phrase whenever there is news, such as "copying the log".

@@ -12,6 +12,7 @@ func StateOf(n *replica.Node) State {
 	status, lineups := n.Status(), n.Lineups()
 	s := State{
 		View: status.View, Primary: status.Primary, Checkpoint: status.Checkpoint, Keep: status.Keep, Clock: n.Clock().Told(),
+		LogRate: status.Health.LogRate, WritesWait: status.Health.WritesWait,
 		Current: lineups.Current.Number, Next: lineups.Next.Number, Given: lineups.Given, Fork: lineups.Fork,
 		Elected: n.Succession().Elected(), Ended: lineups.Current.Number > status.View.Lineup(),
 		Archived: archived.ClaimsOf(n.Archive().Proved(), ""),

@@ -118,7 +118,7 @@ func (t *Tap) Checkpoint(ctx context.Context, take func(vsr.Chunk) error) (State
 			return 0, false, nil
 		}
 		whole = a.Chunk.Offset+int64(len(a.Chunk.Data)) >= a.Chunk.Size
-		return t.f.timeFor(len(a.Chunk.Data)), !whole, take(a.Chunk)
+		return t.f.timeFor(len(a.Chunk.Data), &a.State), !whole, take(a.Chunk)
 	})
 	if err == nil && !whole {
 		err = errors.New("the replica broke off its checkpoint")

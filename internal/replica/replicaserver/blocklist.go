@@ -43,6 +43,9 @@ func (s *server) saveBlocklist(ctx context.Context) {
 		if len(applied) > 0 {
 			taken = applied[len(applied)-1].Commit
 		}
+		if len(applied) > 0 {
+			s.healer.settleSeats() // first, so that no restart finds an old machine shut out and its successor unknown
+		}
 		r.list.Add(applied.Settled())
 		err := r.list.Save()
 		r.failure.note(err)

@@ -102,7 +102,7 @@ func (c *carrier) receive(signed []byte) error {
 		return err
 	case signer.Role != pki.RoleReplica || signer.Group.Index != m.From:
 		return fmt.Errorf("%s is no replica of group %d", signer.Name, m.From)
-	case s.revocations.revoked(signer) || s.node.Revocations().Covers(pki.LineupName(signer.Group, signer.Lineup), signer.Issued):
+	case s.revocations.revoked(signer) || s.node.Revocations().Covers(pki.LineupName(signer.Group, signer.Lineup), signer.Issued) || s.healer.disowns(signer):
 		return fmt.Errorf("%s: %w", signer.Name, errRevoked)
 	}
 	var answered bool

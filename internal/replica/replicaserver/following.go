@@ -47,6 +47,9 @@ func (s *server) dialAsFollower(ctx context.Context, address string, check func(
 	if err = conn.HandshakeContext(ctx); err == nil {
 		id, err = pki.PeerIdentity(conn.ConnectionState())
 	}
+	if err == nil && id.Spare != nil && id.Spare.Peer != address {
+		err = fmt.Errorf("%s answers there, and its address is %s", id.Spare.Name, id.Spare.Peer)
+	}
 	if err == nil {
 		err = check(id)
 	}

@@ -129,6 +129,9 @@ func (s *server) readLink(c *conn, out *sendQueue, edge *replica.Edge, relieved 
 		case wire.TypeQuestion:
 			err = s.answerQuestion(out, frame)
 			continue
+		case wire.TypeStranded:
+			err = s.healer.hearOfStranded(frame)
+			continue
 		case wire.TypeCarry:
 			err = s.carrier.take(frame)
 			continue

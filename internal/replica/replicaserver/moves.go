@@ -29,23 +29,31 @@ func (s *server) mover(disk vsr.Disk, found vsr.Recovered) *moving.Follower {
 		return nil
 	}
 	f := s.newFollower(disk, moving.Move{Since: own.Since, Address: own.Peer}, s.book, s.config.Moved.CopyRate)
-	f.Dial = s.dialPeerAsFollower
+	if f.Dial = s.dialPeerAsFollower; s.config.Seat != nil {
+		f.QuietRate = quietRebuildRate
+	}
 	return f
 }
 
-// acceptProbes hangs up on all who connect to an address, until stop. That shows the primary that it can reach this machine.
-func acceptProbes(ctx context.Context, address string) (stop func(), err error) {
-	listener, err := listenAt(ctx, "peer", address)
+// acceptProbes hangs up on all who connect to the peers' port, until stop. That shows the primary that it can reach this machine.
+func (s *server) acceptProbes(ctx context.Context) (stop func(), err error) {
+	listener, err := listenAt(ctx, "peer", s.config.Listen.Peer)
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithCancel(ctx)
 	var accepting sync.WaitGroup
 	accepting.Go(func() {
+		if s.options.WhileMoving != nil {
+			s.options.WhileMoving(ctx, listener, s.opening.describe)
+			return
+		}
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			_ = conn.Close()
 		}
 	})
 	return func() {
+		cancel()
 		_ = listener.Close()
 		accepting.Wait()
 	}, nil
@@ -55,7 +63,7 @@ func (s *server) checkDialled(id pki.Identity, peer int) error {
 	if want := pki.ReplicaNameIn(s.config.Group(), peer); id.Name != want {
 		return fmt.Errorf("%s answers there, not %s: check peers in node.toml", id.Name, want)
 	}
-	return cmp.Or(id.CheckLineup(int(s.lineup())), s.book.CheckCertificate(peer, id.Issued))
+	return cmp.Or(id.CheckLineup(int(s.lineup())), s.book.CheckCertificate(peer, id.Issued), s.book.CheckSeat(peer, id))
 }
 
 // tradeBooks tells a peer where the replicas are, and learns the same. It cuts off the old
@@ -70,7 +78,12 @@ func (s *server) tradeBooks(c *conn) error {
 	if err != nil {
 		return err
 	}
-	moved, err := s.book.Learn(theirs)
+	s.noteMoves(s.book.Learn(theirs))
+	return c.socket.SetReadDeadline(time.Time{})
+}
+
+// noteMoves follows a change to the book.
+func (s *server) noteMoves(moved []int, err error) {
 	if err != nil {
 		s.log.Warn("cannot keep the replicas' new addresses", "error", err)
 	}
@@ -83,7 +96,6 @@ func (s *server) tradeBooks(c *conn) error {
 			other.close()
 		}
 	}
-	return c.socket.SetReadDeadline(time.Time{})
 }
 
 // tellMoves sends an edge the book, unless it has had this version.

@@ -195,7 +195,7 @@ func (s *server) greetPeer(c *conn) (*route, error) {
 	if c.peer.Group.Index != s.config.Group().Index && (!later || c.peer.Group.Index < s.config.Group().Index) {
 		return nil, fmt.Errorf("%q is of another group", c.peer.Name)
 	}
-	if otherLineup != nil && !later {
+	if otherLineup != nil && (!later || c.peer.Spare != nil) {
 		return nil, otherLineup
 	}
 	if ok = ok && from < vsr.MaxReplicas; ok && !later {
@@ -226,6 +226,8 @@ func (s *server) greetPeer(c *conn) (*route, error) {
 		return nil, otherLineup
 	case from == s.config.Index:
 		return nil, stranger
+	case c.peer.Spare != nil && s.book.CheckSeat(from, c.peer) != nil:
+		return nil, s.book.CheckSeat(from, c.peer)
 	case int(hello[1]) >= len(routeChannels):
 		return nil, fmt.Errorf("%s asks for unknown channel %d", c.peer.Name, hello[1])
 	}

@@ -120,7 +120,9 @@ func (s *server) dismiss(ctx context.Context, number int, addresses []string, su
 func (s *server) serveFollower(ctx context.Context, c *conn) {
 	index, _ := c.peer.ReplicaIndex()
 	source := &s.source
-	if theirs := vsr.Lineup(c.peer.Lineup); theirs != s.lineup() {
+	if c.peer.Spare != nil {
+		source = &moving.Source{Index: source.Index, Replica: spareHost{host{s}, c.peer, index}, Disk: source.Disk, Clock: source.Clock}
+	} else if theirs := vsr.Lineup(c.peer.Lineup); theirs != s.lineup() {
 		source = &moving.Source{Index: source.Index, Replica: parent{host{s}, theirs, c.peer.Group.Index != s.config.Group().Index}, Disk: source.Disk, Clock: source.Clock}
 	}
 	source.Serve(ctx, c, index)

@@ -49,6 +49,8 @@ const (
 // Options are what a replica's folder does not say. All may be left zero.
 type Options struct {
 	Logger *slog.Logger
+	// WhileMoving, if it is set, serves the peers' port until ctx ends, while the replica has yet to take over. doing says how far that is.
+	WhileMoving func(ctx context.Context, peers net.Listener, doing func() string)
 
 	// These let a drill come between the replica and the world.
 	FS       vfs.FS
@@ -86,6 +88,7 @@ type server struct {
 	source      moving.Source
 	revocations revocations
 	carrier     *carrier
+	healer      *healer
 	past        pastKeeper
 	names       namesKeeper
 	backups     backupReports
@@ -226,7 +229,7 @@ func (s *server) begin(asked, life context.Context, disk *store.Store, found vsr
 	// The ports stay closed while it moves here, so that others turn at once to its old machine.
 	mover, stopProbes := s.mover(disk, found), func() {}
 	if mover != nil {
-		if stopProbes, err = acceptProbes(asked, s.config.Listen.Peer); err != nil {
+		if stopProbes, err = s.acceptProbes(asked); err != nil {
 			return err
 		}
 		defer stopProbes()
@@ -283,7 +286,7 @@ func (s *server) makeNode(life context.Context, disk *store.Store, found vsr.Rec
 	node.Fetch = archive.fetch
 	s.openNames()
 	s.node = replica.New(node, s, disk, found)
-	s.revocations.node, s.carrier = s.node, newCarrier(s)
+	s.revocations.node, s.carrier, s.healer = s.node, newCarrier(s), newHealer(s)
 	s.node.Revocations().Recall(s.revocations.list.All())
 	s.loadLockedKeys()
 }
@@ -326,6 +329,7 @@ func (s *server) start(ctx context.Context, l listeners) {
 	s.running.Go(func() { s.revokeLineups(ctx) })
 	s.running.Go(func() { s.announce(ctx) })
 	s.running.Go(func() { s.carrier.run(ctx) })
+	s.running.Go(func() { s.healer.run(ctx) })
 	s.running.Go(func() { s.accept(ctx, l.peer, pki.RoleReplica, s.servePeer) })
 	s.running.Go(func() { s.accept(ctx, l.link, pki.RoleEdge, s.serveLink) })
 }

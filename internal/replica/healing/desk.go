@@ -1,0 +1,98 @@
+package healing
+
+import (
+	"cmp"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// DefaultPeriod is how often a Healer acts. Every other time in the package but the delay is a multiple of it.
+const DefaultPeriod = 500 * time.Millisecond
+
+const (
+	// A spare goes to a group only when that has claimed it for claimWindow, in which needier groups can speak up.
+	claimWindow = 3
+	// A claim, or an answer, is good for claimLife.
+	claimLife = 4
+)
+
+// A Call goes from a primary to a spare. It may be lost, repeated or late. With only Group set it asks how the spare is.
+type Call struct {
+	Group int `json:"group"`
+	// Margin is set if the group claims the spare. It is how many more replicas it could lose.
+	Margin *int `json:"margin,omitempty"`
+	// Offer is a seat that the group has logged for the spare.
+	Offer *Seat `json:"offer,omitempty"`
+	// Release is a seat that can never take over.
+	Release *Key `json:"release,omitempty"`
+}
+
+// An Answer answers a Call.
+type Answer struct {
+	Holds *Key   `json:"holds,omitempty"` // nil if the spare is free
+	Doing string `json:"doing,omitempty"` // for the seat that it holds
+	Yours bool   `json:"yours,omitempty"` // it is free, and no other group needs it more
+}
+
+// A Folder is where a spare keeps its seat.
+type Folder interface {
+	// Holds returns the seat, or nil.
+	Holds() *Key
+	// Take saves a seat durably.
+	Take(Seat) error
+	// Vacate ends the copying for the seat, and deletes it. Holds may go on returning it for a while.
+	Vacate()
+}
+
+// A Desk answers groups' primaries for one spare.
+type Desk struct {
+	Period time.Duration
+	claims [wire.MaxGroups]claim
+}
+
+type claim struct {
+	stands      bool
+	margin      int
+	first, last time.Duration
+}
+
+// Answer takes a call at a monotonic time. Its error is the folder's.
+func (d *Desk) Answer(now time.Duration, c Call, folder Folder) (Answer, error) {
+	switch held := folder.Holds(); {
+	case held != nil && c.Release != nil && *c.Release == *held:
+		folder.Vacate()
+	case held == nil && c.Offer != nil:
+		if err := folder.Take(*c.Offer); err != nil {
+			return Answer{}, err
+		}
+	}
+	if held := folder.Holds(); held != nil || c.Group < 0 || c.Group >= len(d.claims) {
+		return Answer{Holds: held}, nil
+	}
+	return Answer{Yours: d.weigh(now, c)}, nil
+}
+
+// weigh notes a group's claim or its end, and reports whether that claim wins. The least margin does, and then the first group.
+func (d *Desk) weigh(now time.Duration, c Call) (wins bool) {
+	period := cmp.Or(d.Period, DefaultPeriod)
+	for group := range d.claims {
+		if now-d.claims[group].last > claimLife*period || group == c.Group && c.Margin == nil {
+			d.claims[group] = claim{}
+		}
+	}
+	if c.Margin == nil {
+		return false
+	}
+	own := &d.claims[c.Group]
+	if !own.stands {
+		own.stands, own.first = true, now
+	}
+	own.margin, own.last = *c.Margin, now
+	for group, other := range d.claims {
+		if other.stands && cmp.Or(other.margin-own.margin, group-c.Group) < 0 {
+			return false
+		}
+	}
+	return now-own.first >= claimWindow*period
+}

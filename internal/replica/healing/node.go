@@ -1,0 +1,57 @@
+package healing
+
+import (
+	"encoding/json"
+
+	"corvale.example/harrowgate/internal/proto/rule"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica"
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/directory"
+)
+
+// A NodeLog is the Log of a running replica. Its methods are called as the node's are, one at a time.
+type NodeLog struct {
+	Node  *replica.Node
+	Index int
+	// Locate returns a Member with what only the node's host knows: its Name, Host, Unreached, Moving and Arrived.
+	Locate func(index int) Member
+	// Decided is told of each decision that this replica has logged, once that is applied.
+	Decided func(Seat)
+}
+
+// Directory implements Log.
+func (l NodeLog) Directory() directory.Directory {
+	d, _ := l.Node.PrimaryDirectory()
+	return d
+}
+
+// View implements Log.
+func (l NodeLog) View() View {
+	status := l.Node.Status()
+	v := View{Leads: status.IsPrimary && l.Node.Format().Has(rule.Spares), Date: l.Node.Date(), Changing: l.Node.Lineups().Next.Number != 0}
+	for i, peer := range status.Peers {
+		m := l.Locate(i)
+		m.Away, m.Present = peer.Away, i == l.Index || peer.Live && peer.Member && !status.Excused.Has(i)
+		m.RevokedBefore = l.Node.Revocations().RevokedBefore(wire.KeyOf(m.Name))
+		v.Members = append(v.Members, m)
+	}
+	return v
+}
+
+// Commit implements Log. The audit trail has the primary's name in an operator's place.
+func (l NodeLog) Commit(d Decision, done func(error)) {
+	var revoked []wire.Revocation
+	if d.Seat.Stage == Seated {
+		revoked = append(revoked, wire.Revocation{Key: wire.KeyOf(d.Seat.Replica), IssuedBefore: d.Seat.Since})
+	}
+	by, count := l.Locate(l.Index).Name, len(d.Facts)+len(revoked)
+	record, _ := json.Marshal(map[string]any{"operator": by, "change": map[string]Seat{"heal": d.Seat}})
+	commands := broker.AppendAudit(broker.AppendAdopt(nil, d.Facts, revoked), by, count, record)
+	l.Node.Commit(commands, count+1, func(_ wire.Commit, err error) {
+		if err == nil {
+			l.Decided(d.Seat)
+		}
+		done(err)
+	})
+}
