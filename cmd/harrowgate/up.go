@@ -23,6 +23,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/healing"
 	"corvale.example/harrowgate/internal/replica/moving"
 )
 
@@ -39,6 +40,7 @@ func init() { register(newUpCommand) }
 type upFlags struct {
 	dir                     string
 	groups, replicas, edges int
+	spares                  int
 	limits                  config.Limits
 	diskBudget              config.Size
 	edgeNames               []string
@@ -66,6 +68,7 @@ reported with the command that restarts it, and is not restarted.`,
 	flags.IntVar(&f.replicas, "replicas", 5, "replicas in each group of a new cluster: 5 or 3")
 	flags.IntVar(&f.groups, "groups", 1, "replication groups in a new cluster")
 	flags.IntVar(&f.edges, "edges", 2, "edges in a new cluster")
+	flags.IntVar(&f.spares, "spares", 0, "spares to keep free at the start, on which lost replicas are rebuilt; see \"heal\"")
 	flags.Var(&f.diskBudget, "disk-budget", "most that each replica of a new cluster stores")
 	cli.AddEdgeNameFlag(cmd, &f.edgeNames)
 	flags.BoolVar(&f.archive, "archive", false, "run a backup to DIR/archive, and let old unread records move there")
@@ -82,6 +85,8 @@ func (f upFlags) check(given func(flag string) bool) error {
 		return fmt.Errorf("--replicas is %d; a cluster has 5 or 3", f.replicas)
 	case f.edges < 1 || f.edges > maxLocalEdges:
 		return fmt.Errorf("--edges is %d; it must be from 1 to %d", f.edges, maxLocalEdges)
+	case f.spares < 0 || f.spares > healing.MaxSpares:
+		return fmt.Errorf("--spares is %d; it must be from 0 to %d", f.spares, healing.MaxSpares)
 	case f.diskBudget < config.MinDiskBudget:
 		return fmt.Errorf("--disk-budget is %v; it must be at least %v", f.diskBudget, config.MinDiskBudget)
 	}
@@ -126,6 +131,9 @@ func runUp(cmd *cobra.Command, f upFlags) error {
 	if err == nil {
 		err = f.applyLimits(ctx, c, cmd.Flags().Changed)
 	}
+	if err == nil && f.spares > 0 {
+		err = c.EnrolSpares(ctx, f.spares)
+	}
 	if err == nil {
 		err = archiveLocally(ctx, c, f.archive, stderr)
 	}
@@ -167,10 +175,14 @@ func awaitLocalCluster(ctx context.Context, c *local.Cluster, progress io.Writer
 	}
 }
 
-// startSuccessors starts the replicas whose folders "resize" or "split" has made. A failure does not stop the others.
+// startSuccessors starts the replicas whose folders "resize" or "split" has made, and the spares of "heal add". A failure does not stop the others.
 func startSuccessors(c *local.Cluster, progress io.Writer) {
 	made, _ := c.Successors() // cluster.toml may be half edited
+	nodes := c.NewSpares()
 	for _, r := range made {
+		nodes = append(nodes, r.Node)
+	}
+	for _, r := range nodes {
 		if err := r.Start(); err != nil {
 			fmt.Fprintln(progress, err)
 		} else {
@@ -215,6 +227,7 @@ type upReady struct {
 	Kafka    []string `json:"kafka"`
 	Replicas []upNode `json:"replicas"`
 	Edges    []upNode `json:"edges"`
+	Spares   []upNode `json:"spares,omitempty"` // those that have no seat
 	Signer   upNode   `json:"signer"`
 }
 
@@ -222,7 +235,7 @@ func (f upFlags) announce(w io.Writer, c *local.Cluster) error {
 	ready := upReady{HTTP: c.HTTP(), Binary: c.Gateways(), MQTT: c.Config.MQTTAddresses(), Kafka: c.Config.KafkaAddresses()}
 	for i, r := range c.Replicas {
 		group, index := c.Config.Seat(i)
-		node := upNode{Index: index, Name: r.Name, PID: r.PID(), Data: r.Data, Command: r.Command, Log: r.Log}
+		node := upNode{Index: index, Name: c.Config.FolderName(i), PID: r.PID(), Data: r.Data, Command: r.Command, Log: r.Log}
 		if c.Config.GroupCount() > 1 {
 			node.Group = &group.Index
 		}
@@ -231,14 +244,22 @@ func (f upFlags) announce(w io.Writer, c *local.Cluster) error {
 	for i, e := range c.Edges {
 		ready.Edges = append(ready.Edges, upNode{Index: c.Config.EdgeID(i), Name: e.Name, PID: e.PID(), Command: e.Command, Log: e.Log})
 	}
+	for _, n := range c.Spares() {
+		if !slices.ContainsFunc(c.Replicas, func(r *local.Replica) bool { return r.Node == n }) {
+			ready.Spares = append(ready.Spares, upNode{Index: len(ready.Spares), Name: n.Name, PID: n.PID(), Command: n.Command, Log: n.Log})
+		}
+	}
 	ready.Signer = upNode{Name: c.Signer.Name, PID: c.Signer.PID(), Command: c.Signer.Command, Log: c.Signer.Log}
 	if f.json {
 		return json.NewEncoder(w).Encode(ready)
 	}
 	var text strings.Builder
 	fmt.Fprintf(&text, "The cluster is up. Its logs are in %s. Ctrl-C stops it.\n\n", filepath.Dir(c.Replicas[0].Log))
-	for i, r := range c.Replicas {
-		fmt.Fprintf(&text, "  %-12s pid %d\n", r.Name, ready.Replicas[i].PID)
+	for _, r := range ready.Replicas {
+		fmt.Fprintf(&text, "  %-12s pid %d\n", r.Name, r.PID)
+	}
+	for _, n := range ready.Spares {
+		fmt.Fprintf(&text, "  %-12s pid %d\n", n.Name, n.PID)
 	}
 	for i, e := range c.Edges {
 		fmt.Fprintf(&text, "  %-12s pid %-8d binary %s   MQTT %s   Kafka %s   %s\n", e.Name, ready.Edges[i].PID, ready.Binary[i], ready.MQTT[i], ready.Kafka[i], ready.HTTP[i])

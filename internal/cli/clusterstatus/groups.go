@@ -70,6 +70,10 @@ func (all groupsStatus) write(w io.Writer) {
 	all.writeEdges(w)
 	all.writeFormats(w)
 	all.writeArchives(w)
+	if slices.ContainsFunc(all.Groups, func(s Report) bool { return s.Healing() != nil }) {
+		fmt.Fprintln(w)
+		writeHealing(w, all.Groups...)
+	}
 	for _, warning := range all.Warnings {
 		fmt.Fprintf(w, "\nWarning: %s.\n", warning)
 	}

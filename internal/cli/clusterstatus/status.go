@@ -155,7 +155,7 @@ func Survey(ctx context.Context, op *cli.Operator) Report {
 	if s.unseen = mayServeUnseen(op, s); s.unseen {
 		s.Problem = "too few replicas answer at their present hosts, but the old machines of " + admin.ListReplicas(unjoined(op, s.Overview)) + " may be serving"
 	}
-	s.Warnings = cli.OrEmpty(slices.Concat(restoreWarnings(s), Warnings(op, s), replacedWarnings(op, s), s.unansweredWrites(nil), returnWarnings(s), startAdvice(s), moveWarnings(s), resizeWarnings(s), copyWarnings(s)))
+	s.Warnings = cli.OrEmpty(slices.Concat(restoreWarnings(s), Warnings(op, s), replacedWarnings(op, s), s.unansweredWrites(nil), returnWarnings(s), startAdvice(s), moveWarnings(s), healingWarnings(s), resizeWarnings(s), copyWarnings(s)))
 	return s
 }
 
@@ -264,6 +264,7 @@ func (s Report) write(w io.Writer) {
 			fmt.Fprintf(w, "Archive\t%s\n", r.Archive.Describe())
 		}
 	}
+	writeHealing(w, s)
 	for _, r := range s.Replicas {
 		for _, backup := range r.Backups {
 			fmt.Fprintf(w, "Backup\t%q %s\n", backup.To, backup.Describe())

@@ -146,6 +146,7 @@ func onRotation(cmd *cobra.Command, begins bool, run func(context.Context, *cli.
 		}
 		op.LearnEdges(ctx)
 		r.Cluster, r.Within = op.Cluster, cli.IfGiven(cmd, "within", within.Duration)
+		r.Spares = op.Groups.PeekDirectory(ctx).Healing(op.Cluster.ID).Spares
 		if err := run(ctx, op, &r, args); err != nil {
 			return err
 		}
@@ -160,7 +161,7 @@ func onRotation(cmd *cobra.Command, begins bool, run func(context.Context, *cli.
 // checkNodesStay refuses while some replica runs that the cluster's file does not list, and that a rotation would miss.
 func checkNodesStay(ctx context.Context, op *cli.Operator) error {
 	for group, status := range clusterstatus.SurveyGroups(ctx, op) {
-		if status.Resizing+status.Splitting != "" || len(clusterstatus.UnconfirmedIn(op, group, status)) > 0 {
+		if status.Resizing+status.Splitting != "" || len(clusterstatus.UnconfirmedIn(op, group, status)) > 0 || status.Healing() != nil && status.Healing().Rebuild != nil {
 			return fmt.Errorf("the replicas of group %d are changing; let that finish, or call it off", group)
 		}
 	}

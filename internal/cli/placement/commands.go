@@ -8,6 +8,7 @@ func Commands() []*cobra.Command {
 	return []*cobra.Command{
 		newAddEdgeCommand(),
 		newRemoveEdgeCommand(),
+		newHealCommand(),
 		newInitCommand(),
 		newMoveCommand(),
 		newSpreadCommand(),

@@ -75,7 +75,7 @@ type Cluster struct {
 	options Options
 	lock    io.Closer
 	ports   ports
-	spares  spares
+	others  others
 	probes  []*pki.Credential // ask edges for a greeting, one for each group
 
 	powerLosses atomic.Uint64
@@ -114,7 +114,9 @@ func Launch(options Options) (*Cluster, error) {
 	c := &Cluster{options: options, cuts: map[route]int{}}
 	err := c.open()
 	if err == nil {
-		err = Each(c.nodes(), (*Node).Start)
+		spares := c.NewSpares()
+		c.FollowSeats()
+		err = Each(append(slices.DeleteFunc(c.nodes(), func(n *Node) bool { return slices.Contains(spares, n) }), spares...), (*Node).Start)
 	}
 	if err != nil {
 		return nil, errors.Join(err, c.Close())
@@ -348,7 +350,7 @@ func (c *Cluster) Close() error {
 		stop = (*Node).Kill
 	}
 	c.Groups.Close()
-	all := append(c.nodes(), c.spares.nodes()...)
+	all := append(c.nodes(), c.others.nodes()...)
 	err := errors.Join(Each(c.Edges, stop), Each(all, stop))
 	for _, n := range all {
 		n.mu.Lock()

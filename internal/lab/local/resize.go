@@ -11,21 +11,22 @@ import (
 	"corvale.example/harrowgate/internal/ops/config"
 )
 
-// spares are the replicas that are not among Cluster.Replicas: those of lineups that are planned, or replaced.
-type spares struct {
+// others are the nodes that need not be among Cluster.Replicas: replicas that are planned or replaced, and spares.
+type others struct {
 	planning sync.Mutex
 
-	mu   sync.Mutex
-	list []*Replica
+	mu     sync.Mutex
+	list   []*Replica
+	spares []*Node
 }
 
-func (s *spares) nodes() (all []*Node) {
+func (s *others) nodes() (all []*Node) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, r := range s.list {
 		all = append(all, r.Node)
 	}
-	return all
+	return append(all, s.spares...)
 }
 
 // FreeAddresses returns loopback addresses for so many replicas, which no open cluster has.
@@ -77,8 +78,8 @@ func (c *Cluster) Successors() (made []*Replica, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	c.spares.mu.Lock()
-	defer c.spares.mu.Unlock()
+	c.others.mu.Lock()
+	defer c.others.mu.Unlock()
 	file = file.AfterSplitting()
 	for group := range file.GroupCount() {
 		file = latest(file, group)
@@ -92,13 +93,13 @@ func (c *Cluster) Successors() (made []*Replica, _ error) {
 		}
 		made = append(made, c.newReplica(file, place))
 	}
-	c.spares.list = append(c.spares.list, made...)
+	c.others.list = append(c.others.list, made...)
 	return made, nil
 }
 
-// replicaIn returns the one with a folder, or nil. The caller holds c.spares.mu.
+// replicaIn returns the one with a folder, or nil. The caller holds c.others.mu.
 func (c *Cluster) replicaIn(dir string) *Replica {
-	for _, r := range slices.Concat(c.Replicas, c.spares.list) {
+	for _, r := range slices.Concat(c.Replicas, c.others.list) {
 		if r.Dir == dir {
 			return r
 		}
@@ -114,8 +115,8 @@ func (c *Cluster) FollowResizes(ctx context.Context) (changed bool, _ error) {
 		return false, err
 	}
 	file = admin.ServingWithin(ctx, file, admin.DefaultTimeout)
-	c.spares.mu.Lock()
-	defer c.spares.mu.Unlock()
+	c.others.mu.Lock()
+	defer c.others.mu.Unlock()
 	var serving []*Replica
 	for place := range file.Replicas {
 		serving = append(serving, c.replicaIn(file.ReplicaDir(place)))
@@ -130,7 +131,7 @@ func (c *Cluster) FollowResizes(ctx context.Context) (changed bool, _ error) {
 	for place, r := range serving {
 		r.Index = place
 	}
-	c.spares.list = slices.DeleteFunc(slices.Concat(c.Replicas, c.spares.list), func(r *Replica) bool { return slices.Contains(serving, r) })
+	c.others.list = slices.DeleteFunc(slices.Concat(c.Replicas, c.others.list), func(r *Replica) bool { return slices.Contains(serving, r) })
 	c.Groups.Close()
 	c.Config, c.Replicas, c.Groups, c.Admin = file, serving, groups, groups[0]
 	return true, nil
@@ -159,8 +160,8 @@ func (c *Cluster) Resize(ctx context.Context, group, size int, start func([]*Rep
 
 // planResize is for one group at a time, so that the new folders are that group's.
 func (c *Cluster) planResize(ctx context.Context, group, size int) (made []*Replica, file config.Cluster, err error) {
-	c.spares.planning.Lock()
-	defer c.spares.planning.Unlock()
+	c.others.planning.Lock()
+	defer c.others.planning.Unlock()
 	if said, err := exec.CommandContext(ctx, c.options.Binary, "resize", fmt.Sprint(size), "--group", fmt.Sprint(group), "--dir", c.Dir).CombinedOutput(); err != nil {
 		return nil, file, fmt.Errorf("%w: %s", err, said)
 	}

@@ -43,8 +43,8 @@ func (c *Cluster) Split(ctx context.Context, group int, all bool, start func([]*
 }
 
 func (c *Cluster) planSplit(ctx context.Context, group int, all bool) (made []*Replica, file config.Cluster, err error) {
-	c.spares.planning.Lock()
-	defer c.spares.planning.Unlock()
+	c.others.planning.Lock()
+	defer c.others.planning.Unlock()
 	if file, err = config.LoadCluster(c.Dir); err != nil {
 		return nil, file, err
 	}

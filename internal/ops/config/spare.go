@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -65,10 +66,11 @@ func (s Spare) Validate() error {
 	return errors.Join(checkDiskBudget(cmp.Or(s.DiskBudget, DefaultDiskBudget)), checkDial("admin", []string{s.Admin}), s.Listen.validate("listen"))
 }
 
-// SpareAddresses returns the first ports on a host, from a base port on, that none of some replicas and spares has.
-func SpareAddresses(host string, basePort int, used []ReplicaAddresses) ReplicaAddresses {
+// SpareAddresses returns the first ports on a host that no replica of a cluster has, or is to get, and that are not among some others.
+func SpareAddresses(c Cluster, host string, others []ReplicaAddresses) ReplicaAddresses {
+	used := slices.Concat(c.Replicas, c.OtherReplicas(), slices.Collect(maps.Values(c.Former)), others)
 	for nth := 0; ; nth++ {
-		next := replicaAt(host, basePort, nth)
+		next := replicaAt(host, c.BasePort(), nth)
 		if !slices.ContainsFunc(used, func(r ReplicaAddresses) bool {
 			return machine(Host(r.Peer)) == machine(host) && portOf(r.Peer) == portOf(next.Peer)
 		}) {

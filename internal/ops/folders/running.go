@@ -104,14 +104,20 @@ func FitReplacement(c config.Cluster, index int, budget config.Size, running Run
 	r := config.Replica{Dir: c.ReplicaDir(index)}
 	err := r.Edit(func() {
 		adopt(&r.DiskBudget, budget, 0)
-		open := len(running.Replicas) > 0
-		for _, peer := range running.Replicas {
-			host := config.Host(peer.Metrics)
-			open = open && peer.Metrics != "" && (host == "" || net.ParseIP(host).IsUnspecified())
-		}
-		if _, port, err := net.SplitHostPort(r.Listen.Metrics); err == nil && open && config.IsLoopback(config.Host(r.Listen.Metrics)) {
-			r.Listen.Metrics = ":" + port
-		}
+		r.Listen.Metrics = running.MetricsLike(r.Listen.Metrics)
 	})
 	return r, err
+}
+
+// MetricsLike returns a new replica's address for metrics, opened to other machines if every running replica's is.
+func (r Running) MetricsLike(address string) string {
+	open := len(r.Replicas) > 0
+	for _, peer := range r.Replicas {
+		host := config.Host(peer.Metrics)
+		open = open && peer.Metrics != "" && (host == "" || net.ParseIP(host).IsUnspecified())
+	}
+	if _, port, err := net.SplitHostPort(address); err == nil && open && config.IsLoopback(config.Host(address)) {
+		return ":" + port
+	}
+	return address
 }

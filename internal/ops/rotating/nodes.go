@@ -37,6 +37,11 @@ func (r *Rotator) nodes() (nodes []node) {
 	for i, address := range r.Cluster.HTTPSAddresses() {
 		nodes = append(nodes, node{r.Cluster.EdgeName(i), address, pki.RoleEdge})
 	}
+	for _, s := range r.Spares {
+		if s.Available() {
+			nodes = append(nodes, node{s.Name, s.Admin, pki.RoleSpare})
+		}
+	}
 	return nodes
 }
 

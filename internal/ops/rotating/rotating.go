@@ -20,6 +20,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/replica/healing"
 )
 
 // DefaultWithin is over how long clients spread their renewals, unless the operator says.
@@ -28,6 +29,7 @@ const DefaultWithin = 7 * 24 * time.Hour
 // A Rotator serves one command. The caller holds the lock of the cluster's folder.
 type Rotator struct {
 	Cluster config.Cluster
+	Spares  []healing.Spare
 	Offline bool // go on without the nodes that do not answer
 	KeyLost bool // the cluster is in a rotation whose new key no folder has, and this one is to replace that
 	// Within, if it is set, is how long from now clients have to renew.
