@@ -95,10 +95,11 @@ func CreateSpare(dir string, authority *pki.Authority, at ReplicaAddresses, list
 
 // Seat is the part of a node.toml that says what a replica's own certificate would, if it runs on a spare's.
 type Seat struct {
-	Group   int `toml:"group"`
-	Groups  int `toml:"groups"`
-	History ID  `toml:"history"`
-	Lineup  int `toml:"lineup"`
+	Group   int   `toml:"group"`
+	Groups  int   `toml:"groups"`
+	History ID    `toml:"history"`
+	Lineup  int   `toml:"lineup"`
+	Source  uint8 `toml:"source"` // the replica that it first copies from
 }
 
 // A SeatOffer is what a primary tells a spare of the replica that it is to be.
@@ -113,9 +114,9 @@ type SeatOffer struct {
 }
 
 // OfferSeat returns the offer of one of the replica's peers' seats, with its own settings.
-func (r Replica) OfferSeat(index int, since uint64, book *Book) SeatOffer {
+func (r Replica) OfferSeat(index, source int, since uint64, book *Book) SeatOffer {
 	g := r.Group()
-	o := SeatOffer{Seat{g.Index, g.Count, g.ID, r.Credential.Lineup}, index, since, nil, r.DiskBudget, r.FailureTimeout, r.Limits}
+	o := SeatOffer{Seat{g.Index, g.Count, g.ID, r.Credential.Lineup, uint8(source)}, index, since, nil, r.DiskBudget, r.FailureTimeout, r.Limits}
 	for peer := range book.Len() {
 		o.Peers = append(o.Peers, book.Address(peer, 0))
 	}

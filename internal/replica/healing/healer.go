@@ -72,8 +72,9 @@ type freshness struct {
 
 // A Dispatch is a call that the host is to make. It reports the outcome through Hear, whatever that is.
 type Dispatch struct {
-	To   Spare
-	Call Call
+	To     Spare
+	Call   Call
+	Source int // with an offer: the replica that the spare had best copy from
 }
 
 // New returns the healer of one replica.
@@ -336,7 +337,7 @@ func (h *Healer) dispatch(now time.Duration, v *View, seat *Seat, claimed map[st
 			continue
 		}
 		c.calling, c.calledAt = true, now
-		calls = append(calls, Dispatch{s, call})
+		calls = append(calls, Dispatch{s, call, bestSource(v, &h.facts, s.Host)})
 	}
 	return calls
 }

@@ -29,7 +29,7 @@ func (l NodeLog) Directory() directory.Directory {
 // View implements Log.
 func (l NodeLog) View() View {
 	status := l.Node.Status()
-	v := View{Leads: status.IsPrimary && l.Node.Format().Has(rule.Spares), Date: l.Node.Date(), Changing: l.Node.Lineups().Next.Number != 0}
+	v := View{Self: l.Index, Leads: status.IsPrimary && l.Node.Format().Has(rule.Spares), Date: l.Node.Date(), Changing: l.Node.Lineups().Next.Number != 0}
 	for i, peer := range status.Peers {
 		m := l.Locate(i)
 		m.Away, m.Present = peer.Away, i == l.Index || peer.Live && peer.Member && !status.Excused.Has(i)

@@ -11,6 +11,7 @@ import (
 type View struct {
 	// Leads says that the replica is the primary, has applied every entry of earlier views, and logs in a format that all nodes which know of spares have.
 	Leads   bool
+	Self    int
 	Date    time.Time
 	Members []Member
 	// Changing says that an operator is resizing or splitting the group.
@@ -126,6 +127,18 @@ func (c *Config) candidates(v *View, f *Facts, index int) (spares []Spare) {
 	}
 	slices.SortStableFunc(spares, func(a, b Spare) int { return cmp.Or(distance(a)-distance(b), left[b.Host]-left[a.Host]) })
 	return spares
+}
+
+// bestSource returns a backup that is present, in a host's own site if there is one. The primary's network is the group's scarcest.
+func bestSource(v *View, f *Facts, host string) (best int) {
+	for i, m := range v.Members {
+		if m.Present && i != v.Self {
+			if best = i; f.Sites[m.Host] == f.Sites[host] {
+				break
+			}
+		}
+	}
+	return best
 }
 
 // sitesAreFull reports whether a replica's whole site is away, the group has a margin, and each site that still works has all the replicas that it may.

@@ -66,6 +66,7 @@ type Follower struct {
 	Goal   Goal
 	Lineup vsr.Lineup // its own
 	Home   int        // the source that it prefers
+	Roams  bool       // it only begins at Home, and keeps to whichever source works
 	Rate   int64      // bytes a second
 	// QuietRate, if it is set, is the rate while the group takes no writes: see rateBeside.
 	QuietRate int64
@@ -215,7 +216,7 @@ func (f *Follower) reviewSource(primary int) {
 	switch {
 	case f.source == primary && !f.haste.on:
 		f.nextSource()
-	case (primary != f.Home || f.haste.on) && f.Clock.Now().Sub(f.turned) > returnAfter:
+	case !f.Roams && (primary != f.Home || f.haste.on) && f.Clock.Now().Sub(f.turned) > returnAfter:
 		f.source = f.Home
 	}
 }

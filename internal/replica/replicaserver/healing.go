@@ -95,7 +95,7 @@ func (h *healer) keepClients(status *healing.Status) {
 func (h *healer) call(ctx context.Context, d healing.Dispatch) {
 	s, request := h.server, admin.SpareCall{Spare: d.To.Name, Call: d.Call}
 	if seat := d.Call.Offer; seat != nil {
-		request.Replica = new(s.config.OfferSeat(seat.Index, seat.Since, s.book))
+		request.Replica = new(s.config.OfferSeat(seat.Index, d.Source, seat.Since, s.book))
 	}
 	client, known := h.spares[d.To.Name]
 	if !known {

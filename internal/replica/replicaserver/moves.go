@@ -29,8 +29,9 @@ func (s *server) mover(disk vsr.Disk, found vsr.Recovered) *moving.Follower {
 		return nil
 	}
 	f := s.newFollower(disk, moving.Move{Since: own.Since, Address: own.Peer}, s.book, s.config.Moved.CopyRate)
-	if f.Dial = s.dialPeerAsFollower; s.config.Seat != nil {
-		f.QuietRate = quietRebuildRate
+	f.Dial = s.dialPeerAsFollower
+	if seat := s.config.Seat; seat != nil {
+		f.Home, f.Roams, f.QuietRate = int(seat.Source)%s.book.Len(), true, quietRebuildRate
 	}
 	return f
 }
