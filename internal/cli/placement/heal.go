@@ -85,8 +85,8 @@ A host that has room for several replicas gets several spares.`,
 	return onPool(cli.Alone(cmd), func(ctx context.Context, op *cli.Operator, pool *spares.Pool, args []string) error {
 		wish.Host, wish.DiskBudget = args[0], *budget
 		wish.Running, _ = RunningSettings(op, clusterstatus.Survey(ctx, op), -1)
-		if wish.Host == "127.0.0.1" {
-			wish.Addresses = local.FreeAddresses
+		if config.IsLoopback(wish.Host) {
+			wish.Addresses = local.FreeAddressesOn
 		}
 		made, err := pool.Enrol(ctx, wish)
 		if err != nil {

@@ -399,7 +399,7 @@ func (l *link) appendPing(frames []byte) []byte {
 func (l *link) appendStranded(now time.Duration, frames []byte) []byte {
 	var m wire.Stranded
 	for index := range l.book.Len() {
-		if _, serves := l.hub.Core.Uplink.Serving(now, index); !serves && l.linked[index].Load() {
+		if state, serves := l.hub.Core.Uplink.Serving(now, index); (!serves || state.Leaderless) && l.linked[index].Load() {
 			m.Replicas |= 1 << index
 		}
 	}

@@ -22,6 +22,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/datadir"
 	"corvale.example/harrowgate/internal/ops/folders"
+	"corvale.example/harrowgate/internal/ops/layout"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -37,11 +38,12 @@ type Options struct {
 	Dir string
 
 	// These shape a new cluster only.
-	Groups     int      // 1 by default
-	Replicas   int      // in each group: 5, the default, or 3
-	Commands   []string // see config.Spec
-	Edges      int      // 2 by default
-	EdgeNames  []string // see config.Spec
+	Groups     int          // 1 by default
+	Replicas   int          // in each group: 5, the default, or 3
+	Commands   []string     // see config.Spec
+	Edges      int          // 2 by default
+	EdgeNames  []string     // see config.Spec
+	Sites      config.Sites // of loopback addresses, over which the replicas are dealt
 	Sessions   int
 	Lease      time.Duration
 	DiskBudget config.Size
@@ -114,8 +116,7 @@ func Launch(options Options) (*Cluster, error) {
 	c := &Cluster{options: options, cuts: map[route]int{}}
 	err := c.open()
 	if err == nil {
-		spares := c.NewSpares()
-		c.FollowSeats()
+		spares := c.Spares()
 		err = Each(append(slices.DeleteFunc(c.nodes(), func(n *Node) bool { return slices.Contains(spares, n) }), spares...), (*Node).Start)
 	}
 	if err != nil {
@@ -157,6 +158,12 @@ func (c *Cluster) open() (err error) {
 		return err
 	}
 	c.addNodes()
+	c.NewSpares()
+	for _, old := range c.FollowSeats() {
+		if r, err := config.LoadReplica(filepath.Dir(c.Replicas[old.Index].Data)); err == nil {
+			c.Config = c.Config.WithMoves(r.Group().Index, append(make([]config.Residence, r.Index), r.Residence()))
+		}
+	}
 	for group := range c.Config.GroupCount() {
 		probe, err := c.Authority.Issue(pki.Identity{Name: fmt.Sprint("readiness-probe", wire.GroupSuffix, group), Role: pki.RoleGateway})
 		if err != nil {
@@ -195,6 +202,15 @@ func (c *Cluster) create() (config.Cluster, error) {
 		var err error
 		if *addr, err = c.ports.next(); err != nil {
 			return config.Cluster{}, err
+		}
+	}
+	if spec.Sites = o.Sites; len(o.Sites) > 0 {
+		hosts, err := layout.Deal(o.Sites.Hosts(), o.Sites, max(1, o.Groups), cmp.Or(o.Replicas, 5))
+		if err != nil {
+			return config.Cluster{}, err
+		}
+		for place, host := range hosts {
+			putOn(host, &spec.Replicas[place])
 		}
 	}
 	for i := range spec.Edges {

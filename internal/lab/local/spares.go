@@ -2,6 +2,7 @@ package local
 
 import (
 	"context"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,11 +12,28 @@ import (
 	"corvale.example/harrowgate/internal/ops/spares"
 )
 
+// FreeAddressesOn is FreeAddresses for any loopback host.
+func FreeAddressesOn(host string, count int) ([]config.ReplicaAddresses, error) {
+	replicas, err := FreeAddresses(count)
+	for i := range replicas {
+		putOn(host, &replicas[i])
+	}
+	return replicas, err
+}
+
+// putOn changes the host of a replica's addresses, but for that of its metrics.
+func putOn(host string, r *config.ReplicaAddresses) {
+	for _, address := range []*string{&r.Peer, &r.Link, &r.Admin} {
+		_, port, _ := net.SplitHostPort(*address)
+		*address = net.JoinHostPort(host, port)
+	}
+}
+
 // EnrolSpares enrols spares until so many are free, and starts those. The cluster must be ready.
 func (c *Cluster) EnrolSpares(ctx context.Context, count int) error {
 	pool, err := spares.Open(ctx, c.Config, c.Groups, func(error) {})
 	if lacking := count - len(pool.Available()); err == nil && lacking > 0 {
-		_, err = pool.Enrol(ctx, spares.Wish{Host: "127.0.0.1", Count: lacking, Addresses: FreeAddresses})
+		_, err = pool.Enrol(ctx, spares.Wish{Host: "127.0.0.1", Count: lacking, Addresses: FreeAddressesOn})
 	}
 	if err != nil {
 		return err

@@ -69,7 +69,7 @@ type Wish struct {
 	DiskBudget config.Size // 0 for that of the primary which gives it a seat
 	Running    folders.Running
 	// Addresses, if it is set, chooses the ports.
-	Addresses func(count int) ([]config.ReplicaAddresses, error)
+	Addresses func(host string, count int) ([]config.ReplicaAddresses, error)
 }
 
 // Enrol makes the spares' folders within the cluster's, and tells the groups of them.
@@ -160,7 +160,7 @@ func (p *Pool) recordSites(ctx context.Context, host, site string) (facts []dire
 
 func (p *Pool) place(w Wish) (places []config.ReplicaAddresses, _ error) {
 	if w.Addresses != nil {
-		return w.Addresses(w.Count)
+		return w.Addresses(w.Host, w.Count)
 	}
 	var used []config.ReplicaAddresses
 	for _, s := range p.Available() {

@@ -3,7 +3,7 @@ package wire
 // TypeStranded goes from an edge to a replica that knows format 7, with each ping, while its set is not empty.
 const TypeStranded Type = 103
 
-// A Stranded lists the replicas that an edge has links to, and that do not serve. If their peers
+// A Stranded lists the replicas that an edge has links to, and that do not serve under a primary. If their peers
 // do not hear them, the network between the replicas has failed, and rebuilding them would not help.
 //
 //	| replicas 1 |

@@ -29,7 +29,7 @@ const (
 type healer struct {
 	server *server
 	core   *healing.Healer // guarded by the node's lock
-	// stranded has when an edge last said that it reaches each replica, which does not serve, or 0.
+	// stranded has when an edge last said that it reaches each replica that is without a primary, or 0.
 	stranded [wire.MaxReplicas]atomic.Int64
 	spares   map[string]admin.Node
 	told     []healing.Wait // in the log
