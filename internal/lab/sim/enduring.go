@@ -21,7 +21,9 @@ type enduringFault func(w *World, r *rand.Rand) (check func())
 func (w *World) runFaults(seed uint64) {
 	r := rand.New(rand.NewPCG(seed, 0x6c61_7374))
 	fault := pick[enduringFault](r, nil, nil, nil, nil, nil, halfWorkingSiteForGood, halfWorkingEdgeForGood, cutEdgeForGood, crowdForGood, lowerBudgetsForGood)
-	if fault == nil && w.plan.VSR.FenceAfter != 0 {
+	if w.ward != nil {
+		fault = machinesLostForGood
+	} else if fault == nil && w.plan.VSR.FenceAfter != 0 {
 		fault = lostSiteForGood
 	}
 	if fault == nil || len(w.cluster.groups) > 1 {

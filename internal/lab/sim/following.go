@@ -17,6 +17,7 @@ import (
 // A following runs the real moving.Follower for a machine, whenever that starts, as the server does.
 type following struct {
 	m        *machine
+	move     *move // nil for a fork
 	sources  func() []*machine
 	goal     func(*task) moving.Goal
 	reached  func()
@@ -120,9 +121,14 @@ func (f *following) dial(t *task, to *machine) (net.Conn, error) {
 		return nil, errors.New("connection refused")
 	}
 	run, source, w := to.process, to.sourceFor(f.m), f.m.w
+	if f.move != nil && f.move.seat != nil {
+		source = to.sourceForSpare(*f.move.seat)
+	}
 	c := t.call(
 		func(conn *callEnd) { source.Serve(context.Background(), conn, f.m.index) },
-		func() bool { return !run.dead && !run.paused && w.joined(f.m.index, to.index) },
+		func() bool {
+			return !run.dead && !run.paused && w.joined(f.m.index, to.index) && (!f.m.seated || !to.lost)
+		},
 	)
 	c.silent, c.speed = func() bool { return !run.dead }, f.speed
 	c.distance = f.distance

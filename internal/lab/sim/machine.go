@@ -28,6 +28,7 @@ type machine struct {
 
 	residence
 	fencing
+	patient
 	cast      *cast      // nil until the group is first resized
 	following *following // set if its log comes from other machines first
 	*process
@@ -147,6 +148,7 @@ func (m *machine) runNode(disk *store.Store, found vsr.Recovered) {
 	m.node = replica.New(config, m, watched, found)
 	m.node.ShareMachines(p.Group.Count)
 	m.serveMovers(disk)
+	m.runHealer()
 	last, turn := "", 0
 	m.every(20*ms, func() {
 		if turn++; turn%3 != 0 && m.rests() {
@@ -326,6 +328,7 @@ func (m *machine) step(peer *machine, message vsr.Message, connected bool, speak
 		m.node.Formats().PeerUp(from, speaks)
 	}
 	m.hear(from, pulse)
+	m.noteBeat(from, message)
 	if vote, ok := message.(*vsr.Vote); ok {
 		m.w.oracle.hearVote(from, vote)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/healing"
 	"corvale.example/harrowgate/internal/replica/lineup"
 	"corvale.example/harrowgate/internal/replica/moving"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -20,6 +21,7 @@ type move struct {
 	w         *World
 	old, next *machine
 	done      bool
+	seat      *healing.Seat // nil if an operator has asked for it
 }
 
 // moveReplicas begins a move or two, at any time during the faults.
@@ -30,24 +32,34 @@ func (w *World) moveReplicas() {
 }
 
 func (w *World) startMove(old *machine) *move {
+	// Its certificate is dated long ago, since a cluster whose clocks have been set back rightly refuses a revocation of today.
+	v := w.newMove(old, old.issued+1)
+	w.moves = append(w.moves, v)
+	v.begin()
+	return v
+}
+
+func (w *World) newMove(old *machine, issued uint64) *move {
 	w.logf("replica %d begins to move", old.index)
 	next := &machine{
 		w: w, index: old.index, fs: vfs.NewMem(w.rand.Uint64()), process: &process{w: w, dead: true},
 		format: old.format, preferred: old.preferred, synced: old.synced, bad: true,
 	}
-	// Its certificate is dated long ago, since a cluster whose clocks have been set back rightly refuses a revocation of today.
-	next.former, next.issued = old, old.issued+1
+	next.former, next.issued = old, issued
 	v := &move{w: w, old: old, next: next}
-	w.moves = append(w.moves, v)
 	next.arriving, next.following = true, &following{
-		m: next, speed: moveClockRate, sources: next.peers, reached: v.takeOver, goal: func(*task) moving.Goal { return moving.Move{Since: next.issued} },
+		m: next, move: v, speed: moveClockRate, sources: next.peers, reached: v.takeOver, goal: func(*task) moving.Goal { return moving.Move{Since: next.issued} },
 	}
+	return v
+}
+
+func (v *move) begin() {
+	w, next := v.w, v.next
 	next.start()
 	if w.plan.Faults != nil && !w.healed && w.chance(0.3) {
 		next.fs.HaltAfter(w.rand.IntN(60))
 		next.sabotaged = true
 	}
-	return v
 }
 
 // takeOver lets the new machine meet its peers.
@@ -59,16 +71,22 @@ func (v *move) takeOver() {
 	if s := next.node.Status(); s.Whole || s.Member {
 		w.failf("P9: the new machine of replica %d takes its copy to be whole", next.index)
 	}
+	if v.old, v.done = w.machines[next.index], true; v.old.issued > next.issued { // a later seat has taken over since
+		next.retired = true
+		next.crash(true)
+		return
+	}
+	next.former = v.old
 	next.following, next.arriving, next.owed = nil, false, len(w.oracle.log)
 	w.logf("replica %d takes over on its new machine", next.index)
 	w.count("move: taken over", 1)
 	if !w.healed {
 		w.count("move: taken over under faults", 1)
 	}
-	v.done, w.machines[next.index] = true, next
+	w.machines[next.index] = next
 	w.noteWalls() // the new machine has a clock of its own
 	for i, m := range w.machines {
-		next.book[i] = m.issued
+		next.book[i] = max(next.book[i], m.issued)
 	}
 	w.self.every(100*ms, next.introduce)
 	w.self.after(w.while(), func() { // the edges learn of it
@@ -113,7 +131,13 @@ func (m *machine) introduce() {
 
 // meet cuts off the machine that a peer has moved from.
 func (m *machine) meet(peer *machine) {
-	if m.book[peer.index] < peer.issued {
+	if m.w.ward != nil { // a spare's word on its own seat counts for nothing
+		for i, since := range peer.book {
+			if !m.refuses(peer) && !peer.refuses(m) && m.lost == peer.lost {
+				m.learnSeat(i, since)
+			}
+		}
+	} else if m.book[peer.index] < peer.issued {
 		m.book[peer.index] = peer.issued
 		m.node.PeerDown(peer.index)
 	}
@@ -121,7 +145,7 @@ func (m *machine) meet(peer *machine) {
 
 // refuses reports whether a running machine takes a peer to be an old machine.
 func (m *machine) refuses(peer *machine) bool {
-	return peer.leaving && m.shutsOut(peer.index, peer.issued)
+	return peer.leaving && m.shutsOut(peer.index, peer.issued) || peer.seated && m.book[peer.index] != peer.issued
 }
 
 func (m *machine) shutsOut(index int, issued uint64) bool {

@@ -236,6 +236,7 @@ func (o *oracle) extend(e vsr.Entry) {
 	o.learnLosses(e, known)
 	o.learnPositions(e, known)
 	o.learnRevocations()
+	o.w.ward.checkSeats()
 	o.dateRecords(e, o.records[known:], lead)
 	o.checkQuestions(e)
 	after := o.reference.Stats()

@@ -15,6 +15,7 @@ import (
 // features says which optional parts of the simulator a run uses.
 type features struct {
 	kafka                                                   bool // a consumer group; only in focused runs
+	healing                                                 bool // likewise; it rules out moves, resizes, splits and groups
 	orders                                                  bool // fleet commands
 	readErrors                                              bool // on all replicas at once
 	postponing                                              bool // of checkpoints
@@ -85,6 +86,9 @@ var themes = []theme{
 		[]string{"crash", "crash of all", "handover", "partition", "wiped disk", "old disk", "consumer restart", "retention limit", "topics deleted", "salvage", "stepped clocks"}},
 	{"groups", func(f *features, _ *plan, _ *rand.Rand) { f.grouped = true },
 		[]string{"revocation", "edge crash", "stranded edge"}},
+	// This one stays last. It changes what a lost machine means, so "any" does not draw it.
+	{"healing", func(f *features, _ *plan, _ *rand.Rand) { f.healing = true },
+		[]string{"crash", "crash of all", "partition", "pause", "handover", "old disk"}},
 }
 
 // Themes returns the names that Focused accepts.
@@ -113,7 +117,7 @@ func Focused(names ...string) (func(seed uint64, trace io.Writer) Result, error)
 		}
 		w.plan.favour(pick(r, faults...).name)
 		for _, name := range names {
-			t := pick(r, themes...)
+			t := pick(r, themes[:len(themes)-1]...)
 			if name != "any" {
 				t = themes[slices.Index(known, name)]
 			}

@@ -6,6 +6,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -68,6 +69,7 @@ type World struct {
 	resizes         bool       // it is resized at random
 	casts           []*cast    // by lineup; none until the group is first resized
 	moves           []*move
+	ward            *ward // nil in most runs
 }
 
 // Run simulates one seed. If trace is not nil, the run tells its story there.
@@ -101,6 +103,9 @@ func runWith(seed uint64, trace io.Writer, with features) Result {
 // play runs the world's plan to its end.
 func (w *World) play(seed uint64, with features) Result {
 	r := w.rand
+	if with.healing {
+		with.fences, with.split, with.moved, with.resized, with.grouped, w.plan.UpgradeBy = true, false, false, false, false, 0
+	}
 	w.plan.shortenTimes(with, r)
 	if with.split {
 		return w.playSplits(seed, with)
@@ -140,6 +145,9 @@ func (w *World) play(seed uint64, with features) Result {
 		if moved {
 			w.moveReplicas()
 		}
+		if with.healing {
+			w.addWardUnderFaults()
+		}
 		if w.resizes {
 			w.resizeOften()
 		}
@@ -150,12 +158,12 @@ func (w *World) play(seed uint64, with features) Result {
 			w.addOtherGroups()
 			w.addCrew(pick(r, 0, 2)).work()
 		}
-		if seed%11 == 4 && !moved && !w.resizes {
+		if seed%11 == 4 && !moved && !with.healing && !w.resizes {
 			w.self.after(w.upTo(w.plan.Length), w.moveDisks)
 		}
 		if with.readErrors && w.resizes {
 			w.failNewcomersReadsOften()
-		} else if with.readErrors && !moved {
+		} else if with.readErrors && !moved && !with.healing {
 			w.failReadsOften()
 		}
 		if seed%13 == 6 {
@@ -307,7 +315,7 @@ func (w *World) finishGroup() {
 	checkComebacks := w.watchComebacks()
 	w.await(healLimit, func() string {
 		checkComebacks()
-		if what := w.resizing(); what != "" {
+		if what := cmp.Or(w.resizing(), w.ward.lacking()); what != "" {
 			return what
 		}
 		for _, v := range w.moves {
@@ -335,6 +343,9 @@ func (w *World) finishGroup() {
 		}
 		return ""
 	})
+	if w.ward != nil {
+		w.ward.closed = true
+	}
 	w.finishMQTT()
 	w.finishReading()
 	w.finishListening()

@@ -104,6 +104,12 @@ func (h *Healer) Seat(replica string) Seat {
 	return Seat{}
 }
 
+// Settled returns the seat for which a replica's name is revoked before a time, if there is one. Nodes may then take its spare for that replica.
+func (h *Healer) Settled(replica string, revokedBefore uint64) (Seat, bool) {
+	seat := h.Seat(replica)
+	return seat, seat.Stage == Seated && seat.Since == revokedBefore
+}
+
 // Tick is called once in each period, with a monotonic time.
 func (h *Healer) Tick(now time.Duration) []Dispatch {
 	if len(h.Facts().Spares) == 0 {

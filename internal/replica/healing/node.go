@@ -32,7 +32,10 @@ func (l NodeLog) View() View {
 	v := View{Self: l.Index, Leads: status.IsPrimary && l.Node.Format().Has(rule.Spares), Date: l.Node.Date(), Changing: l.Node.Lineups().Next.Number != 0}
 	for i, peer := range status.Peers {
 		m := l.Locate(i)
-		m.Away, m.Present = peer.Away, i == l.Index || peer.Live && peer.Member && !status.Excused.Has(i)
+		m.Present = i == l.Index || peer.Live && peer.Member && !status.Excused.Has(i)
+		if !peer.Live { // Away is as of the node's last tick
+			m.Away = peer.Away
+		}
 		m.RevokedBefore = l.Node.Revocations().RevokedBefore(wire.KeyOf(m.Name))
 		v.Members = append(v.Members, m)
 	}

@@ -132,7 +132,7 @@ func (h *healer) settleSeats() {
 		var at config.Residence
 		s.enter(func() {
 			name := host{s}.name(index)
-			if seat := h.core.Seat(name); seat.Stage == healing.Seated && s.node.Revocations().RevokedBefore(wire.KeyOf(name)) == seat.Since {
+			if seat, settled := h.core.Settled(name, s.node.Revocations().RevokedBefore(wire.KeyOf(name))); settled {
 				spare := h.core.Facts().Spare(seat.Spare)
 				at = config.Residence{Since: seat.Since, Peer: spare.Peer, Link: spare.Link, Admin: spare.Admin}
 			}
