@@ -206,7 +206,7 @@ func TestNothingIsRebuiltThatIsBackPausedOrOnlyCutOffFromItsPeers(t *testing.T) 
 
 func TestGroupsShareOneSpareWithoutTheFirst(t *testing.T) {
 	c := start(t, local.Options{Groups: 3, Replicas: 3, Edges: 1})
-	c.must(c.EnrolSpares(c.ctx(), 1), local.Each(c.Group(0), (*local.Replica).Kill))
+	c.must(c.EnrolSpares(c.ctx(), 1, 0), local.Each(c.Group(0), (*local.Replica).Kill))
 	c.command(argv("heal --after 1s"))
 	lost := []*local.Replica{c.Group(1)[2], c.Group(2)[2]}
 	c.must(local.Each(lost, (*local.Replica).Kill))
@@ -235,7 +235,7 @@ func TestGroupsShareOneSpareWithoutTheFirst(t *testing.T) {
 
 func TestAClusterOfSeatsAloneRestartsAndRotatesItsAuthority(t *testing.T) {
 	c := start(t, local.Options{Dir: t.TempDir(), Replicas: 3, Edges: 1})
-	c.must(c.EnrolSpares(c.ctx(), 4))
+	c.must(c.EnrolSpares(c.ctx(), 4, 0))
 	seats := c.Config
 	seats.Replicas, seats.Edges = nil, nil
 	for _, n := range c.Spares() {

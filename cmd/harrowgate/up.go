@@ -132,7 +132,7 @@ func runUp(cmd *cobra.Command, f upFlags) error {
 		err = f.applyLimits(ctx, c, cmd.Flags().Changed)
 	}
 	if err == nil && f.spares > 0 {
-		err = c.EnrolSpares(ctx, f.spares)
+		err = c.EnrolSpares(ctx, f.spares, 0)
 	}
 	if err == nil {
 		err = archiveLocally(ctx, c, f.archive, stderr)

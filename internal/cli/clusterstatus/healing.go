@@ -89,7 +89,7 @@ type HealingReport struct {
 // SurveyHealing asks each group's primary. A spare counts as unreachable if any of them says so.
 func SurveyHealing(ctx context.Context, op *cli.Operator, pool *spares.Pool) HealingReport {
 	r := HealingReport{AfterMS: pool.After.Milliseconds(), Spares: []healing.SpareStatus{}}
-	r.Pauses = cli.OrEmpty(slices.DeleteFunc(slices.Clone(pool.Pauses), func(p healing.Pause) bool { return !p.Until.After(pool.Date) }))
+	r.Pauses = cli.OrEmpty(slices.DeleteFunc(slices.Clone(pool.Pauses), func(p healing.Pause) bool { return !p.InForce(pool.Date) }))
 	r.Groups, _ = cli.EachGroup(op, func(op *cli.Operator) (*healing.Status, error) {
 		return Report{Overview: op.Client.Glance(ctx)}.Healing(), nil
 	})

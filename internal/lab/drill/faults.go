@@ -58,6 +58,7 @@ type saboteur struct {
 	aiming sync.Mutex // guards victims and what follows
 	faults []record.Fault
 	gone   []int // replicas under an action that is never undone
+	lost   int   // how many have ever been, counting those that are rebuilt since
 }
 
 func newSaboteur(p *Plan, cluster *local.Cluster, group int, start time.Time, recent func() int) *saboteur {
@@ -170,6 +171,11 @@ func (s *saboteur) begin(ctx context.Context, group *errgroup.Group, e *scenario
 	s.faults = append(s.faults, fault)
 	if slowed := e.Action == scenario.Slow || e.Rate+e.StreamRate > 0; fault.Forever && e.On == scenario.OnReplicas && !slowed {
 		s.gone = append(s.gone, targets...)
+		for _, i := range targets {
+			if s.lost++; s.lost <= s.plan.Spares {
+				group.Go(func() error { return s.awaitRebuild(ctx, i) })
+			}
+		}
 	}
 	group.Go(func() error {
 		if err := s.perform(ctx, e, victims, targets); err != nil {

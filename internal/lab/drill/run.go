@@ -18,6 +18,7 @@ import (
 	"corvale.example/harrowgate/internal/lab/drill/record"
 	"corvale.example/harrowgate/internal/lab/drill/report"
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/scenario"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -121,6 +122,11 @@ func (r *runner) play(ctx context.Context) (_ []*record.Record, err error) {
 		}
 		err = errors.Join(err, killed, r.own.Close())
 	}()
+	if r.Spares > 0 {
+		if err := r.own.EnrolSpares(starting, r.Spares*r.own.Config.GroupCount(), scenario.Seconds(r.HealAfter)); err != nil {
+			return nil, err
+		}
+	}
 	r.cluster = r.own.Config
 	if err := r.holdCommands(ctx); err != nil {
 		return nil, fmt.Errorf("telling the cluster of its listeners: %w", err)
@@ -191,6 +197,7 @@ func (r *runner) playParts(ctx context.Context) ([]*record.Record, error) {
 		if _, err := r.own.FollowResizes(ctx); err != nil {
 			return nil, err
 		}
+		r.own.FollowSeats()
 		r.cluster = r.own.Config
 	}
 	watching.finish(last, func(group int, o *observe.Observer) (result *record.Observer) {

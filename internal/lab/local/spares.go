@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/spares"
@@ -29,11 +30,14 @@ func putOn(host string, r *config.ReplicaAddresses) {
 	}
 }
 
-// EnrolSpares enrols spares until so many are free, and starts those. The cluster must be ready.
-func (c *Cluster) EnrolSpares(ctx context.Context, count int) error {
+// EnrolSpares enrols spares until so many are free, and starts those. It sets the delay too, unless that is 0. The cluster must be ready.
+func (c *Cluster) EnrolSpares(ctx context.Context, count int, after time.Duration) error {
 	pool, err := spares.Open(ctx, c.Config, c.Groups, func(error) {})
 	if lacking := count - len(pool.Available()); err == nil && lacking > 0 {
 		_, err = pool.Enrol(ctx, spares.Wish{Host: "127.0.0.1", Count: lacking, Addresses: FreeAddressesOn})
+	}
+	if err == nil && after != 0 {
+		err = pool.SetAfter(ctx, after)
 	}
 	if err != nil {
 		return err
@@ -72,19 +76,32 @@ func (c *Cluster) NewSpares() (made []*Node) {
 	return made
 }
 
-// FollowSeats puts in Replicas each spare that has taken over, and returns the replicas that those have replaced. Nothing else may use Replicas meanwhile.
-func (c *Cluster) FollowSeats() (replaced []*Replica) {
+// Seat returns the replica on the spare that last took over one of a group's, or nil.
+func (c *Cluster) Seat(group, index int) (latest *Replica) {
+	place := c.Config.Place(group, index)
+	own, _ := config.LoadReplica(c.Config.ReplicaDir(place)) // one that cannot be read has never moved
+	since := own.Residence().Since
 	for _, n := range c.Spares() {
-		folder, _ := config.LoadSpare(n.Dir) // NewSpares has read it
-		r, err := config.LoadReplica(folder.SeatDir())
-		if err != nil || r.Group().Index >= c.Config.GroupCount() || r.History() != c.Config.History(r.Group().Index) || r.Credential.Lineup != c.Config.Lineup(r.Group().Index).Number {
+		r, err := config.LoadReplica(config.Spare{Dir: n.Dir}.SeatDir())
+		if err != nil || r.History() != c.Config.History(group) || r.Credential.Name != c.Config.ReplicaName(place) || r.Credential.Lineup != c.Config.Lineup(group).Number {
 			continue
 		}
-		place, at := c.Config.Place(r.Group().Index, r.Index), r.Residence()
-		old, _ := config.LoadReplica(filepath.Dir(c.Replicas[place].Data)) // one that cannot be read has never moved
-		if book, err := r.OpenBook(); err == nil && book.Residence(r.Index) == at && at.Since > old.Residence().Since {
-			replaced = append(replaced, c.Replicas[place])
-			c.Replicas[place] = &Replica{Node: n, Index: place, Data: r.DataDir(), Peer: at.Peer}
+		if book, err := r.OpenBook(); err == nil && book.Residence(index) == r.Residence() && r.Residence().Since > since {
+			latest, since = &Replica{Node: n, Index: place, Data: r.DataDir(), Peer: r.Residence().Peer}, r.Residence().Since
+		}
+	}
+	return latest
+}
+
+// FollowSeats puts in Replicas each spare that has taken over, and returns the replicas that those have replaced. Nothing else may use Replicas meanwhile.
+func (c *Cluster) FollowSeats() (replaced []*Replica) {
+	if len(c.Spares()) == 0 {
+		return nil
+	}
+	for place, old := range c.Replicas {
+		group, index := c.Config.Seat(place)
+		if seat := c.Seat(group.Index, index); seat != nil && seat.Node != old.Node {
+			c.Replicas[place], replaced = seat, append(replaced, old)
 		}
 	}
 	c.others.mu.Lock()

@@ -47,6 +47,10 @@ func Parse(text []byte) (*Scenario, error) {
 		Replicas: int(top.number("replicas", 5, integers(3, 5))),
 		Archive:  int64(top.number("archive", 0, integers(16<<20, 1<<50))),
 	}
+	s.Spares = int(top.number("spares", 0, integers(0, 4)))
+	if top.onlyIf(s.Spares > 0, "heal_after", "a file with spares"); s.Spares > 0 {
+		s.HealAfter = top.number("heal_after", 10, bounds{lo: 1, hi: 3600})
+	}
 	if s.Replicas == 4 {
 		top.fail("replicas", "a group has 5 replicas or 3")
 	}
@@ -200,6 +204,9 @@ func (s *Scenario) parseEvent(t *table) Event {
 	s.parseTarget(t, &e)
 	if !slices.Contains(actionsOn[e.On], e.Action) {
 		t.fail("action", "%q is not one of the %s actions, %q", e.Action, e.On, actionsOn[e.On])
+	}
+	if s.Spares > 0 && slices.Contains([]Action{Resize, Split, Wipe, Partition, Deafen}, e.Action) {
+		t.fail("action", "%q cannot be in a file with spares", e.Action)
 	}
 	if e.On == OnGroup && s.Groups[e.Index].Holder && e.Action == Clone {
 		t.fail("action", "a holder cannot be cloned")

@@ -19,8 +19,10 @@ type Scenario struct {
 	TableCap  int
 	Replicas  int // with which each group of a new cluster begins
 	Sites     int
-	Archive   int64 `json:",omitempty"` // the disk budget of a new cluster that is to have one, or 0
-	Warm      bool  // see Overrides
+	Archive   int64   `json:",omitempty"` // the disk budget of a new cluster that is to have one, or 0
+	Spares    int     `json:",omitempty"` // for each group
+	HealAfter float64 `json:",omitempty"` // 0 without spares
+	Warm      bool    // see Overrides
 	Groups    []Group
 	Consumers []Consumer
 	Listeners []Listeners

@@ -79,7 +79,7 @@ func (h *ward) log(facts ...directory.Fact) {
 func (h *ward) pause(p healing.Pause, length time.Duration) {
 	now := h.w.oracle.reference.Shared().Directory
 	if m := h.w.primary(); m != nil {
-		p.Until = m.node.Date().Add(length)
+		p.From, p.Until = m.node.Date(), m.node.Date().Add(length)
 		h.log(p.Fact(now, time.Unix(0, 0)))
 	}
 }
@@ -352,6 +352,14 @@ func (h *ward) lacking() string {
 	return ""
 }
 
+// status is the primary's.
+func (h *ward) status() healing.Status {
+	if m := h.w.primary(); m != nil && m.healer.Status() != nil {
+		return *m.healer.Status()
+	}
+	return healing.Status{}
+}
+
 func (h *ward) facts() *healing.Facts {
 	return new(healing.Read(h.w.oracle.reference.Shared().Directory.Facts(), ""))
 }
@@ -372,6 +380,9 @@ func machinesLostForGood(w *World, r *rand.Rand) (check func()) {
 		if slices.ContainsFunc(w.machines, func(m *machine) bool { return m.lacking() != "" || m.bad || m.node.Status().DiskFull }) {
 			return
 		}
+		for _, p := range h.facts().Pauses { // the date may have been set back by some minutes
+			h.pause(p, -time.Hour)
+		}
 		lost, back := w.loseSite()
 		defer back()
 		w.await(healLimit, func() string {
@@ -382,7 +393,7 @@ func machinesLostForGood(w *World, r *rand.Rand) (check func()) {
 				if now := w.machines[m.index]; now != m && now.lacking() != "" {
 					return now.lacking()
 				} else if now == m && h.couldRebuild(m.index) {
-					return fmt.Sprintf("replica %d is lost, and a spare could take it", m.index)
+					return fmt.Sprintf("replica %d is lost, and a spare could take it: %+v", m.index, h.status())
 				}
 			}
 			return h.lacking()

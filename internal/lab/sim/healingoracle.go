@@ -3,7 +3,6 @@ package sim
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/healing"
@@ -123,7 +122,7 @@ func (l watchedLog) Commit(d healing.Decision, done func(error)) {
 	}
 	for _, p := range healing.Read(l.Directory().Facts(), "").Pauses {
 		covers := p.Host == seat.From || p.Host == "" && (p.Site == "" || p.Site == seat.From[:1])
-		if covers && seat.Stage != healing.CalledOff && m.node.Date().Add(time.Millisecond).Before(p.Until) {
+		if covers && seat.Stage != healing.CalledOff && m.node.Date().After(p.From) && m.node.Date().Before(p.Until) {
 			w.failf("replica %d logs the seat %+v during the pause %+v", m.index, seat, p)
 		}
 	}

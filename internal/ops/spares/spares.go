@@ -195,7 +195,7 @@ func (p *Pool) SetAfter(ctx context.Context, after time.Duration) error {
 
 // Pause has a pause end so long from now, or at once for 0.
 func (p *Pool) Pause(ctx context.Context, pause healing.Pause, length time.Duration) (healing.Pause, error) {
-	pause.Host, pause.Until = strings.ToLower(pause.Host), p.Date.Add(length).UTC()
+	pause.Host, pause.From, pause.Until = strings.ToLower(pause.Host), p.Date.UTC(), p.Date.Add(length).UTC()
 	_, inUse := layout.SitesInUse(p.cluster)[pause.Host]
 	switch same := func(old healing.Pause) bool { return old.Scope() == pause.Scope() && old.Until.After(p.Date) }; {
 	case length == 0 && !slices.ContainsFunc(p.Pauses, same):

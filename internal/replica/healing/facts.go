@@ -91,7 +91,14 @@ type Seat struct {
 type Pause struct {
 	Host  string    `json:"host,omitempty"` // in lower case
 	Site  string    `json:"site,omitempty"`
-	Until time.Time `json:"until"` // by the cluster's date
+	From  time.Time `json:"from"` // by the cluster's date, as is the next
+	Until time.Time `json:"until"`
+}
+
+// InForce reports whether the pause holds at a date. One that was made while the date was far ahead does not outlast its correction.
+func (p Pause) InForce(date time.Time) bool {
+	const groupsDiffer = 10 * time.Minute
+	return date.Before(p.Until) && date.Add(groupsDiffer).After(p.From)
 }
 
 // Scope names what the pause covers.
@@ -180,7 +187,7 @@ func (f *Facts) Spare(name string) Spare {
 // pauseOf returns a pause that covers a host at a date, or nil.
 func (f *Facts) pauseOf(host string, date time.Time) *Pause {
 	for i, p := range f.Pauses {
-		if date.Before(p.Until) && (p.Host == "" || p.Host == host) && (p.Site == "" || p.Site == f.Sites[host]) {
+		if p.InForce(date) && (p.Host == "" || p.Host == host) && (p.Site == "" || p.Site == f.Sites[host]) {
 			return &f.Pauses[i]
 		}
 	}

@@ -66,7 +66,7 @@ func (h *Healer) Status() *Status {
 		return nil
 	}
 	s.AfterMS, s.Spares = f.After.Milliseconds(), []SpareStatus{}
-	s.Pauses = slices.DeleteFunc(slices.Clone(f.Pauses), func(p Pause) bool { return !v.Date.Before(p.Until) })
+	s.Pauses = slices.DeleteFunc(slices.Clone(f.Pauses), func(p Pause) bool { return !p.InForce(v.Date) })
 	for _, spare := range f.Spares {
 		if spare.Available() {
 			state, detail := h.contacts[spare.Name].describe()
