@@ -70,7 +70,7 @@ func attemptsFor(b bug, earlier catch) []attempt {
 	}
 	for tests, family := range map[string][]bug{
 		"Move": moveBugs, "Resize|Fork|Lineup": forkBugs, "Split": slices.Concat(splitBugs, regroupBugs), "Kafka": kafkaBugs, "Command": orderBugs,
-		"ColdStart|Unreadable": unreadableBugs, "FillsAndForgets": receiptBugs, "Archive": archiveBugs,
+		"ColdStart|Unreadable": unreadableBugs, "FillsAndForgets": receiptBugs, "Archive": archiveBugs, "Healing": healingBugs,
 	} {
 		if slices.Contains(family, b) {
 			list = append(list, simulate("-test.run", tests))

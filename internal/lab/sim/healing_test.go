@@ -1,0 +1,231 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/lab/slow"
+	"corvale.example/harrowgate/internal/replica/healing"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+const storyHealAfter = time.Second
+
+// healScript is fenceScript with spares at some hosts. Replicas 0 and 3 are in site a, 1 and 4 in b, and 2 in c.
+func healScript(t *testing.T, hosts string, story func(w *World, h *ward)) {
+	t.Helper()
+	fenceScript(t, 5, func(w *World, _ []*machine) {
+		h := w.addWard(storyHealAfter, strings.Fields(hosts)...)
+		w.until("the spares were enrolled", func() bool { return len(h.facts().Spares) > 0 })
+		for range 40 {
+			w.put()
+		}
+		story(w, h)
+	})
+}
+
+func (h *ward) seat(index int) healing.Seat { return h.facts().Seats[replicaName(index)] }
+
+func (h *ward) awaitStage(index int, stage healing.Stage) {
+	h.w.until(fmt.Sprintf("the seat of replica %d was %s", index, stage), func() bool { return h.seat(index).Stage == stage })
+}
+
+// awaitRebuilt waits until a replica is whole and current on a spare at a host.
+func (h *ward) awaitRebuilt(index int, host string) {
+	h.w.until(fmt.Sprintf("replica %d was rebuilt at %s", index, host), func() bool {
+		m := h.w.machines[index]
+		return m.seated && h.hostOf(index, m.issued) == host && m.lacking() == "" && !m.bad
+	})
+}
+
+// expectHold requires that a replica is not rebuilt for a good while, and for this reason.
+func (h *ward) expectHold(index int, hold healing.Hold) {
+	before := h.seat(index)
+	h.w.runFor(4 * storyHealAfter)
+	waits := h.status().Waits
+	h.w.expect(h.seat(index) == before, "no rebuild began")
+	h.w.expect(slices.ContainsFunc(waits, func(w healing.Wait) bool { return w.Replica == replicaName(index) && w.Hold == hold }), fmt.Sprintf("%+v has the hold %s", waits, hold))
+}
+
+func (s *spare) hasCopied() bool {
+	return s.move != nil && !s.move.next.dead && strings.Contains(s.move.next.following.doing, "primary is new")
+}
+
+func TestHealingGoesOnThroughAKillAtEveryStep(t *testing.T) {
+	t.Parallel()
+	const lost = 0 // the other of its site waits, and then has no place
+	for step, reached := range map[string]func(*ward, *spare) bool{
+		"claimed": func(h *ward, _ *spare) bool {
+			return slices.ContainsFunc(h.status().Waits, func(w healing.Wait) bool { return w.Hold == healing.HoldTurn })
+		},
+		"logged": func(h *ward, _ *spare) bool { return h.seat(lost).Stage == healing.Copying },
+		"taken":  func(_ *ward, s *spare) bool { return s.held != nil },
+		"copying": func(_ *ward, s *spare) bool {
+			return s.move != nil && strings.HasPrefix(s.move.next.following.doing, "copying")
+		},
+		"copied":     func(_ *ward, s *spare) bool { return s.hasCopied() },
+		"proposed":   func(h *ward, _ *spare) bool { return h.w.machines[lost].leaving },
+		"shut out":   func(h *ward, _ *spare) bool { return h.seat(lost).Stage == healing.Seated },
+		"taken over": func(h *ward, _ *spare) bool { return h.w.machines[lost].seated },
+	} {
+		for _, victims := range []string{"primary", "spare", "primary and spare", "every replica and spare"} {
+			t.Run(step+", "+victims, func(t *testing.T) {
+				t.Parallel()
+				healScript(t, "c8", func(w *World, h *ward) {
+					s := h.spares[0]
+					w.fence(false, w.machines[0], w.machines[3])
+					w.until("it was "+step, func() bool { return reached(h, s) })
+					if strings.Contains(victims, "every") {
+						cutPower(w.machines)
+					} else if strings.Contains(victims, "primary") {
+						cutPower([]*machine{w.primary()})
+					}
+					if strings.Contains(victims, "spare") {
+						s.kill(100 * ms)
+					}
+					w.put()
+					h.awaitRebuilt(lost, "c8")
+					w.expect(w.Paths["healing: copying"] == 1, "one attempt was enough")
+				})
+			})
+		}
+	}
+}
+
+func TestHealingLeavesTwoAndTwoAfterASiteAndThenMendsAnotherLoss(t *testing.T) {
+	t.Parallel()
+	healScript(t, "b7 c2 c8 c9 b1", func(w *World, h *ward) {
+		back := w.lose(true, w.machines[0], w.machines[3])
+		h.awaitRebuilt(0, "c8")
+		h.expectHold(3, healing.HoldSites)
+		w.lose(false, w.machines[4])
+		w.put()
+		h.awaitRebuilt(4, "b7")
+		back()
+		w.settle()
+	})
+}
+
+func TestHealingCopiesNothingForAShortAbsence(t *testing.T) {
+	t.Parallel()
+	healScript(t, "a5", func(w *World, h *ward) {
+		for range 4 {
+			back := w.lose(true, w.machines[3])
+			w.runFor(storyHealAfter * 3 / 4)
+			back()
+			w.settle()
+		}
+		w.expect(h.seat(3).Stage == "", "no rebuild began")
+	})
+}
+
+func TestHealingWaitsForThePauseAndTheNetwork(t *testing.T) {
+	t.Parallel()
+	healScript(t, "a5 b7", func(w *World, h *ward) {
+		h.pause(healing.Pause{Host: "a3"}, 14*time.Second)
+		h.stranded = 1 << 4
+		w.lose(true, w.machines[3], w.machines[4])
+		h.expectHold(4, healing.HoldNetwork)
+		h.expectHold(3, healing.HoldPause)
+		h.stranded = 0
+		h.awaitRebuilt(4, "b7")
+		w.expect(h.seat(3).Stage == "", "the paused host was left alone")
+		h.awaitRebuilt(3, "a5")
+	})
+}
+
+// The old machine returns at each moment around the take-over. Either it stays, or the spare does.
+func TestHealingIsCalledOffOrFinishedButNeverBoth(t *testing.T) {
+	t.Parallel()
+	outcomes := map[healing.Stage]int{}
+	for delay := time.Duration(0); delay < 400*ms; delay += 20 * ms {
+		healScript(t, "a5", func(w *World, h *ward) {
+			back := w.lose(true, w.machines[3])
+			w.until("the spare had copied", h.spares[0].hasCopied)
+			w.runFor(delay)
+			back()
+			w.until("the rebuild had ended", func() bool { return h.lacking() == "" })
+			outcomes[h.seat(3).Stage]++
+		})
+	}
+	if outcomes[healing.Seated] == 0 || outcomes[healing.CalledOff] == 0 {
+		t.Errorf("the outcomes were only %v", outcomes)
+	}
+}
+
+// The take-over's entry is slow to commit, and meanwhile the old machine is heard again.
+func TestHealingDoesNotCallOffASeatThatIsOnItsWay(t *testing.T) {
+	t.Parallel()
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		h, old := w.addWard(storyHealAfter, "d9"), cast[1]
+		back := w.lose(true, old)
+		w.until("the take-over was proposed", func() bool { return old.leaving })
+		w.network.intercept = func(_, _ int, m vsr.Message) bool { return m.Channel() != vsr.ChannelControl }
+		back()
+		w.runFor(4 * healPeriod)
+		w.network.intercept = nil
+		w.until("the rebuild had ended", func() bool { return h.lacking() == "" })
+	})
+}
+
+func TestHealingTurnsFromASpareThatIsLostOrTaken(t *testing.T) {
+	t.Parallel()
+	healScript(t, "a5 a6 a7 a8", func(w *World, h *ward) {
+		w.lose(false, w.machines[3])
+		h.awaitStage(3, healing.Copying)
+		rival := healing.Key{Group: 1}
+		h.spares[0].answer(healing.Call{Group: 1, Offer: &healing.Seat{Key: rival}})
+		w.until("the second spare had copied", h.spares[1].hasCopied)
+		h.spares[0].answer(healing.Call{Group: 1, Release: &rival})
+		h.spares[0].lost, h.spares[1].lost = true, true
+		h.spares[0].kill(0)
+		h.spares[1].kill(0)
+		w.until("the third had shut the old machine out", func() bool { return h.seat(3).Stage == healing.Seated })
+		h.spares[2].lost = true
+		h.spares[2].kill(0)
+		h.awaitRebuilt(3, "a8")
+	})
+}
+
+func TestHealingNeedsAQuorum(t *testing.T) {
+	t.Parallel()
+	healScript(t, "a5 b7 c8", func(w *World, h *ward) {
+		w.lose(false, w.machines[2:]...)
+		w.runFor(5 * storyHealAfter)
+		w.expect(!slices.ContainsFunc(h.spares, func(s *spare) bool { return s.held != nil }), "no spare had a seat")
+	})
+}
+
+func TestHealingLendsNothingForASeatThatTheLogLacks(t *testing.T) {
+	t.Parallel()
+	healScript(t, "a5", func(w *World, h *ward) {
+		s := h.spares[0]
+		s.answer(healing.Call{Offer: &healing.Seat{Key: healing.Key{Replica: replicaName(3), Since: 7}, Index: 3, Spare: s.Name}})
+		w.runFor(3 * time.Second)
+		w.expect(s.move.next.node == nil && !w.machines[3].leaving, "the spare had no copy")
+		s.lost = true
+	})
+}
+
+func TestHealingUnderRandomFaults(t *testing.T) {
+	slow.Skip(t)
+	t.Parallel()
+	run, _ := Focused("healing")
+	sum := Sweep(run, 1, 100, 1)
+	for _, f := range sum.Failures {
+		t.Fatalf("%v\nreplay it with: go run ./cmd/harrowgate-sim -focus healing -replay %d", f.Err, f.Seed)
+	}
+	for _, path := range []string{"healing: seated under faults", "healing: copy deleted", "healing: a machine that was lost for good is rebuilt"} {
+		if sum.Paths[path] == 0 {
+			t.Errorf("no seed reached %q", path)
+		}
+	}
+	var first, second strings.Builder
+	run(1, &first)
+	if run(1, &second); first.String() != second.String() {
+		t.Error("a seed ran in two ways")
+	}
+}
