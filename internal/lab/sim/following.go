@@ -44,7 +44,7 @@ func (f *following) start() {
 	}
 	t := &task{w: w}
 	follower := &moving.Follower{
-		Goal: f.goal(t), Lineup: m.lineupNumber(), Home: m.index % len(f.sources()), Rate: pick[int64](w.rand, 50_000, 1<<20),
+		Goal: f.goal(t), Roams: m.seated, Lineup: m.lineupNumber(), Home: m.index % len(f.sources()), Rate: pick[int64](w.rand, 50_000, 1<<20),
 		Book: fixedBook(len(f.sources())), Disk: disk, Clock: taskClock{w, t, f.speed}, Tell: f.tell,
 		Dial: func(_ context.Context, i int, _ string) (net.Conn, error) { return f.dial(t, f.sources()[i]) },
 	}

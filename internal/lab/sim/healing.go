@@ -393,7 +393,7 @@ func machinesLostForGood(w *World, r *rand.Rand) (check func()) {
 				if now := w.machines[m.index]; now != m && now.lacking() != "" {
 					return now.lacking()
 				} else if now == m && h.couldRebuild(m.index) {
-					return fmt.Sprintf("replica %d is lost, and a spare could take it: %+v", m.index, h.status())
+					return fmt.Sprintf("replica %d is lost, and a spare could take it: %+v", m.index, h.status().Waits)
 				}
 			}
 			return h.lacking()

@@ -66,7 +66,7 @@ type Follower struct {
 	Goal   Goal
 	Lineup vsr.Lineup // its own
 	Home   int        // the source that it prefers
-	Roams  bool       // it only begins at Home, and keeps to whichever source works
+	Roams  bool       // its group has lost replicas: it only begins at Home, and keeps to the sources that work
 	Rate   int64      // bytes a second
 	// QuietRate, if it is set, is the rate while the group takes no writes: see rateBeside.
 	QuietRate int64
@@ -84,6 +84,7 @@ type Follower struct {
 	source  int
 	turned  time.Time // when it last took another source
 	primary int
+	away    vsr.Set   // by the last answer from a source with a primary, if it Roams and no connection has failed since
 	linked  bool      // it has appended entries, so its log is of the sources' history
 	paced   bool      // this try has copied some of a checkpoint
 	hurry   int       // how often the pace of checkpoints has been doubled
@@ -165,6 +166,9 @@ func (f *Follower) feed(ctx context.Context, node Node, entries []vsr.Entry) (vs
 func (f *Follower) repeat(ctx context.Context, node Node, round func() (pause time.Duration, err error)) error {
 	f.peers, f.source, f.primary, f.haste = make([]peer, f.Book.Len()), f.Home, -1, haste{}
 	defer func() {
+		if f.Roams {
+			f.Home = f.source
+		}
 		for i := range f.peers {
 			f.hangUp(i)
 		}
@@ -207,7 +211,13 @@ func (f *Follower) chooseSource(ctx context.Context) (State, error) {
 	return State{}, setback{why}
 }
 
-func (f *Follower) nextSource() { f.source, f.turned = (f.source+1)%len(f.peers), f.Clock.Now() }
+// nextSource passes over those that are known to be away. While it waited for one, the others might release the entries that it needs.
+func (f *Follower) nextSource() {
+	f.source, f.turned = (f.source+1)%len(f.peers), f.Clock.Now()
+	for skipped := 1; f.away.Has(f.source) && skipped < len(f.peers); skipped++ {
+		f.source = (f.source + 1) % len(f.peers)
+	}
+}
 
 // reviewSource leaves one that has become the primary, and returns to the follower's home when
 // it can. Otherwise a few changes of primary would leave all of a group's followers on one backup.
@@ -235,7 +245,7 @@ func (f *Follower) send(ctx context.Context, replica int, r request) (err error)
 		ctx, cancel := context.WithTimeout(ctx, f.haste.patience())
 		defer cancel()
 		if p.conn, err = f.Dial(ctx, replica, f.Book.Address(replica, p.failures)); err != nil {
-			p.conn, p.failures = nil, p.failures+1
+			p.conn, p.failures, f.away = nil, p.failures+1, 0
 			return setback{fmt.Errorf("replica %d: %w", replica, err)}
 		}
 		p.line = newLine(p.conn)
@@ -260,6 +270,7 @@ func (f *Follower) read(replica int) (a answer, err error) {
 func (f *Follower) use(replica int, transfer func() error) error {
 	if err := errors.Join(f.peers[replica].conn.SetDeadline(f.Clock.Now().Add(f.haste.patience())), transfer()); err != nil {
 		f.hangUp(replica)
+		f.away = 0
 		return setback{fmt.Errorf("replica %d: %w", replica, err)}
 	}
 	return nil
@@ -270,6 +281,9 @@ func (f *Follower) receive(replica int) (answer, error) {
 	a, err := f.read(replica)
 	if err != nil {
 		return answer{}, err
+	}
+	if f.Roams && a.Primary >= 0 {
+		f.away = a.Away
 	}
 	moved, err := f.Book.Learn(a.Book)
 	for _, i := range moved {

@@ -80,8 +80,9 @@ type State struct {
 	Archived                  archived.Claims // the entries that it reads from the archive
 	Book                      []byte          // where the replicas are
 	Clock                     clock.Count
-	LogRate                   int64 // as in health.Status
-	WritesWait                bool  // likewise
+	LogRate                   int64   // as in health.Status
+	WritesWait                bool    // likewise
+	Away                      vsr.Set // the peers that nobody hears
 
 	Current, Next, Given vsr.Lineup // as in lineup.State
 	Fork                 vsr.Fork   // likewise

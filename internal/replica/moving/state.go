@@ -17,6 +17,11 @@ func StateOf(n *replica.Node) State {
 		Elected: n.Succession().Elected(), Ended: lineups.Current.Number > status.View.Lineup(),
 		Archived: archived.ClaimsOf(n.Archive().Proved(), ""),
 	}
+	for i, peer := range status.Peers {
+		if peer.Away > 0 {
+			s.Away |= 1 << i
+		}
+	}
 	if s.Applied, s.Serving = n.Succession().Lendable(); s.Ended {
 		s.Primary = -1
 	}
