@@ -42,7 +42,7 @@ linters:
             - "**/internal/replica/vsr/*.go"
             - "**/internal/replica/clock/*.go"
             - "**/internal/replica/health/*.go"
-            - "**/internal/replica/directory/*.go"
+            - "**/internal/replica/{directory,healing}/*.go"
             - "**/internal/replica/{broker,apply,checkpoint,limits,lineage,topiclog,revocations,dates,tags}/*.go"
             - "**/internal/replica/fates/*.go"
             - "**/internal/replica/offsets/*.go"

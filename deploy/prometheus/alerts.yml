@@ -30,6 +30,20 @@ groups:
         annotations:
           summary: "One more replica down would stall writes. Replica {{ $labels.replica }} is down or not in step."
           runbook: Slow or stalled replica
+      - alert: HarrowgateCannotHeal
+        expr: sum without (instance) (harrowgate_healing_waiting{hold=~"network|no_spare"}) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "A lost replica is not being rebuilt, for the reason {{ $labels.hold }}. harrowgate status says more."
+          runbook: Dead disk or machine
+      - alert: HarrowgateSparesWanting
+        expr: (harrowgate_healing_spares{state="free"} == 0 or harrowgate_healing_spares{state="unreachable"} > 0) and on(instance) harrowgate_healing_on == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: No spare is free, or one does not answer. harrowgate heal lists them.
+          runbook: Dead disk or machine
       - alert: HarrowgateShortOfCapacity
         expr: max without (instance) (max_over_time(harrowgate_short_of_capacity[30s])) == 1
         for: 2m

@@ -31,6 +31,20 @@ tests:
     promql_expr_test:
       - {expr: &slow 'count(ALERTS{alertname="HarrowgateWritesSlow", alertstate="firing"})', eval_time: 14m, exp_samples: []}
       - {expr: *slow, eval_time: 17m, exp_samples: [{labels: '{}', value: 1}]}
+  - name: a replica is away for the delay, and then finds no spare
+    interval: 10s
+    input_series:
+      - {series: 'harrowgate_healing_on{instance="r0"}', values: 1x120}
+      - {series: 'harrowgate_healing_on{instance="r1"}', values: 0x120}
+      - {series: 'harrowgate_healing_spares{instance="r0", state="free"}', values: 0x120}
+      - {series: 'harrowgate_healing_spares{instance="r1", state="free"}', values: 0x120}
+      - {series: 'harrowgate_healing_waiting{instance="r0", hold="delay"}', values: 1x60 0x60}
+      - {series: 'harrowgate_healing_waiting{instance="r0", hold="no_spare"}', values: 0x60 1x60}
+    promql_expr_test:
+      - {expr: &healing 'count by (alertname) (ALERTS{alertname=~".*(Heal|Wanting)", alertstate="firing"})', eval_time: 9m, exp_samples: []}
+      - expr: *healing
+        eval_time: 17m
+        exp_samples: [{labels: '{alertname="HarrowgateCannotHeal"}', value: 1}, {labels: '{alertname="HarrowgateSparesWanting"}', value: 1}]
   - name: one disk gives read errors, and another gave some before it was first scraped
     interval: 10s
     input_series: [*up0, *up1, *up2, *normal0, *normal1, *normal2, *primary, *edge, *ready,

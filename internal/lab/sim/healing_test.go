@@ -229,3 +229,21 @@ func TestHealingUnderRandomFaults(t *testing.T) {
 		t.Error("a seed ran in two ways")
 	}
 }
+
+// Each new primary makes the spare turn to another source. While it waited for a silent one, the others would release the log.
+func TestHealingCopiesFromNoReplicaThatIsKnownToBeLost(t *testing.T) {
+	t.Parallel()
+	healScript(t, "d9", func(w *World, h *ward) {
+		w.lose(true, w.machines[2], w.machines[3])
+		w.until("the spare had copied", h.spares[0].hasCopied)
+		following := h.spares[0].move.next.following
+		for _, heir := range []int{4, 0, 1, 4, 0, 1} {
+			_ = w.primary().node.Handover(heir) // it fails if that one leads already
+			for end := w.now + 2*healPeriod; w.now < end; w.put() {
+			}
+		}
+		for end := w.now + time.Second; w.now < end; w.runFor(ms) {
+			w.expect(!strings.Contains(following.doing, "timeout"), "it waited for no lost replica")
+		}
+	})
+}

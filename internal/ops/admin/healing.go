@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -79,17 +80,17 @@ func (gs Groups) Spread(ctx context.Context, facts ...directory.Fact) (missed, e
 	return fmt.Errorf("%w; the change is made, and a group that lacks it gets it from the others when it is back", err), nil
 }
 
-// healingMetrics are only at a primary, once a spare has been enrolled.
-func healingMetrics(s *healing.Status) []telemetry.Metric {
-	if s == nil {
-		return nil
-	}
+// healingMetrics are 0 without a status, but for the counts.
+func healingMetrics(s *healing.Status, counts healing.Counts) []telemetry.Metric {
+	on := s != nil
+	s = cmp.Or(s, new(healing.Status))
 	metrics := []telemetry.Metric{
+		telemetry.Flag("healing_on", "Whether it is the primary, and a spare has been enrolled.", on),
 		telemetry.Flag("healing_rebuilding", "Whether a spare is copying the log of one of the group's replicas.", s.Rebuild != nil),
 		telemetry.Gauge("healing_pauses", "Pauses of healing that are in force.", len(s.Pauses)),
-		telemetry.Counter("healing_begun_total", "Rebuilds that it began as the primary.", s.Counts.Begun),
-		telemetry.Counter("healing_seated_total", "Spares that it let take over.", s.Counts.Seated),
-		telemetry.Counter("healing_called_off_total", "Rebuilds that it called off.", s.Counts.CalledOff),
+		telemetry.Counter("healing_begun_total", "Rebuilds that it began as the primary.", counts.Begun),
+		telemetry.Counter("healing_seated_total", "Spares that it let take over.", counts.Seated),
+		telemetry.Counter("healing_called_off_total", "Rebuilds that it called off.", counts.CalledOff),
 	}
 	add := func(name, help, label, value string, count int) {
 		m := telemetry.Gauge(name, help, count)

@@ -38,7 +38,7 @@ func ready(s Status) error {
 
 // Metrics lists a replica's metrics.
 func Metrics(s Status) []telemetry.Metric {
-	return slices.Concat(s.metrics(), s.Capacity.metrics(), backupMetrics(s.Backups), s.archiveMetrics(), healingMetrics(s.Healing))
+	return slices.Concat(s.metrics(), s.Capacity.metrics(), backupMetrics(s.Backups), s.archiveMetrics(), healingMetrics(s.Healing, s.Rebuilds))
 }
 
 func (s Status) metrics() []telemetry.Metric {

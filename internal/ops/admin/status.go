@@ -98,7 +98,8 @@ type Status struct {
 	Backups       []Backup       `json:"backups,omitempty"` // on the primary
 	Archive       *Archive       `json:"archive,omitempty"`
 	// Healing is at a primary, once a spare has been enrolled.
-	Healing *healing.Status `json:"healing,omitempty"`
+	Healing  *healing.Status `json:"healing,omitempty"`
+	Rebuilds healing.Counts  `json:"rebuilds,omitzero"`
 
 	// Register is how much of the authority's register the cluster has been told of. See [Followers].
 	Register registry.RegisterMark `json:"register,omitzero"`

@@ -52,6 +52,7 @@ type Healer struct {
 	contacts map[string]*contact // by spare; nil unless it leads
 	fresh    []freshness         // by replica
 	status   Status
+	counts   Counts
 }
 
 // A contact is what a primary knows of one spare.
@@ -308,7 +309,7 @@ func (h *Healer) decide(v *View, seat Seat, done func(error)) {
 	h.deciding = true
 	h.log.Commit(d, func(err error) {
 		if h.deciding = false; err == nil {
-			h.status.Counts.add(seat.Stage)
+			h.counts.add(seat.Stage)
 		}
 		done(err)
 	})

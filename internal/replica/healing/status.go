@@ -10,8 +10,7 @@ type Status struct {
 	Rebuild *Rebuild      `json:"rebuild,omitempty"`
 	Waits   []Wait        `json:"waits,omitempty"`
 	// Ended has each replica's latest seat, if that has taken over or was called off.
-	Ended  []Seat `json:"ended,omitempty"`
-	Counts Counts `json:"counts"`
+	Ended []Seat `json:"ended,omitempty"`
 }
 
 // A Rebuild is one that is under way.
@@ -44,6 +43,9 @@ type Counts struct {
 	CalledOff uint64 `json:"called_off"`
 }
 
+// Counts returns them.
+func (h *Healer) Counts() Counts { return h.counts }
+
 func (c *Counts) add(stage Stage) {
 	switch stage {
 	case Copying:
@@ -55,10 +57,10 @@ func (c *Counts) add(stage Stage) {
 	}
 }
 
-// Status is as of the last tick. It is nil unless the replica leads, and a spare has been enrolled.
+// Status is as of the last tick. It is nil unless the replica leads, and a spare has been enrolled and not removed.
 func (h *Healer) Status() *Status {
 	f := h.Facts()
-	if len(f.Spares) == 0 {
+	if !slices.ContainsFunc(f.Spares, func(s Spare) bool { return !s.Removed }) {
 		return nil
 	}
 	v, s := h.log.View(), h.status

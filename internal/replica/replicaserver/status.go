@@ -79,7 +79,7 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 	b.describeLineups(&s)
 	b.describeBackups(&s)
 	b.describeArchive(&s)
-	b.enter(func() { s.Healing = b.healer.core.Status() })
+	b.enter(func() { s.Healing, s.Rebuilds = b.healer.core.Status(), b.healer.core.Counts() })
 	s.Margin = &node.Health.Margin
 	if short := node.Health.Shortage; short != nil {
 		s.Shortage = &admin.Shortage{Of: short.Of, SinceMS: short.Since.Milliseconds(), WaitMS: short.Wait.Milliseconds()}
