@@ -1,6 +1,9 @@
 package main
 
 import (
+	"encoding/json"
+	"errors"
+	"os"
 	"strings"
 	"testing"
 
@@ -44,4 +47,24 @@ func TestInitDealsGroupsOverHostsAndSites(t *testing.T) {
 		}
 	}
 	mustOffline(t, "credential issue control@group-0 --dir wide --out control.pem --role gateway --topics commands/")
+}
+
+func TestInitListsEveryNodeForPrometheus(t *testing.T) {
+	t.Chdir(t.TempDir())
+	mustOffline(t, "init --dir wide --groups 2 --replicas a,b,c --edges a --open-metrics")
+	var list []struct {
+		Targets []string
+		Labels  map[string]string
+	}
+	text, err := os.ReadFile("wide/prometheus-targets.json")
+	if err = errors.Join(err, json.Unmarshal(text, &list)); err != nil || len(list) != 7 {
+		t.Fatalf("%s: %v", text, err)
+	}
+	replica, _ := config.LoadReplica("wide/replica-1-2")
+	if got, want := list[5], config.Host(replica.Peers[2])+replica.Listen.Metrics; got.Targets[0] != want || got.Labels["job"] != "harrowgate-replica" {
+		t.Errorf("%+v is not a replica at %s", got, want)
+	}
+	if got := list[6]; got.Targets[0] != "a:7503" || got.Labels["job"] != "harrowgate-edge" {
+		t.Errorf("the edge is %+v", got)
+	}
 }

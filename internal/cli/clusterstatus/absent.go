@@ -77,6 +77,6 @@ func returnWarnings(s Report) (warnings []string) {
 
 // ownWarnings returns a group's warnings, but for the advice that a cluster of several groups gives once for all.
 func (s Report) ownWarnings() []string {
-	advice := startAdvice(s)
+	advice := append(startAdvice(s), spareWarnings(s)...)
 	return slices.DeleteFunc(slices.Clone(s.Warnings), func(warning string) bool { return slices.Contains(advice, warning) })
 }

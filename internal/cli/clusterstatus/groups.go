@@ -43,7 +43,7 @@ func joinStatuses(op *cli.Operator, groups []Report) groupsStatus {
 			all.Warnings = append(all.Warnings, fmt.Sprintf("group %d: %s", index, warning))
 		}
 	}
-	all.Warnings = append(all.Warnings, startAdvice(groups...)...)
+	all.Warnings = slices.Concat(all.Warnings, startAdvice(groups...), spareWarnings(groups...))
 	if err := CheckAlike(primaries); err != nil {
 		all.Warnings = append(all.Warnings, err.Error())
 	}

@@ -58,7 +58,7 @@ func describeHoles(h *healing.Status) (lines []string) {
 	return lines
 }
 
-// healingWarnings names the holes that need a person, and the spares that could not fill one.
+// healingWarnings names the holes that need a person.
 func healingWarnings(s Report) (warnings []string) {
 	h := s.Healing()
 	if h == nil {
@@ -69,9 +69,19 @@ func healingWarnings(s Report) (warnings []string) {
 			warnings = append(warnings, fmt.Sprintf("%s is not being rebuilt: %s", wait.Replica, wait.Why))
 		}
 	}
-	for _, spare := range h.Spares {
-		if spare.State == healing.Unreachable {
-			warnings = append(warnings, fmt.Sprintf("the primary cannot reach %s, at %s (%s); start it, or see \"harrowgate heal remove\"", spare.Name, spare.Host, spare.Detail))
+	return warnings
+}
+
+// spareWarnings names once each spare that any of the groups' primaries cannot reach.
+func spareWarnings(groups ...Report) (warnings []string) {
+	named := map[string]bool{}
+	for _, s := range groups {
+		for _, spare := range cmp.Or(s.Healing(), new(healing.Status)).Spares {
+			if spare.State == healing.Unreachable && !named[spare.Name] {
+				named[spare.Name] = true
+				warnings = append(warnings, fmt.Sprintf("%s cannot reach %s, at %s (%s); start it, or see \"harrowgate heal remove\"",
+					s.ReplicaName(*s.Primary), spare.Name, spare.Host, spare.Detail))
+			}
 		}
 	}
 	return warnings

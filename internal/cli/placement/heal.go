@@ -14,6 +14,7 @@ import (
 	"corvale.example/harrowgate/internal/cli/clusterstatus"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/ops/spares"
 	"corvale.example/harrowgate/internal/replica/healing"
 )
@@ -91,6 +92,9 @@ A host that has room for several replicas gets several spares.`,
 		made, err := pool.Enrol(ctx, wish)
 		if err != nil {
 			return err
+		}
+		if err := folders.AddTargets(op.Cluster, made); err != nil {
+			op.Warn(err)
 		}
 		var list []spareFolder
 		for _, s := range made {

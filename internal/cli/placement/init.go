@@ -64,6 +64,7 @@ and "harrowgate spread" moves them to more. "harrowgate split" adds groups later
 	flags.StringVar(&spec.ListenHost, "listen", "", "the IP `address` that nodes bind (default every interface, or loopback for a loopback host)")
 	flags.Var(&spec.DiskBudget, "disk-budget", "most that each replica keeps on disk")
 	flags.BoolVar(&spec.DrillOnly, "drill-only", false, "allow fault injection for the cluster's whole life; never for production")
+	openMetrics := flags.Bool("open-metrics", false, "serve metrics, which have no authentication, to other machines too")
 	AddLimitFlags(cmd, &spec.Limits)
 	flags.IntVar(&spec.Limits.Receipts, "receipts", spec.Limits.Receipts, "credentials whose ended sessions are remembered; unless it is given, it grows with the fleet")
 	flags.IntVar(&spec.Limits.Topics, "topics", spec.Limits.Topics, "most topics; unless it is given, it grows with the fleet")
@@ -92,9 +93,15 @@ and "harrowgate spread" moves them to more. "harrowgate split" adds groups later
 		if err := spec.Place(replicaHosts, edgeHosts, edgesPerHost, basePort); err != nil {
 			return err
 		}
+		if *openMetrics {
+			spec.OpenMetrics()
+		}
 		cluster, err := folders.Create(dir, spec, datadir.FormatAll)
 		if err != nil {
 			return err
+		}
+		if err := folders.WriteTargets(cluster); err != nil {
+			out.Warn(err)
 		}
 		return PrintCluster(out, cluster, fleet, needs)
 	}

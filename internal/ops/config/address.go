@@ -214,6 +214,16 @@ func (s *Spec) Place(replicaHosts, edgeHosts []string, edgesPerHost, basePort in
 	return cmp.Or(errs...)
 }
 
+// OpenMetrics has the nodes that Place has placed serve their metrics on every interface.
+func (s *Spec) OpenMetrics() {
+	for i := range s.Replicas {
+		s.Replicas[i].Metrics = ":" + portOf(s.Replicas[i].Metrics)
+	}
+	for i := range s.Edges {
+		s.Edges[i].Metrics = ":" + portOf(s.Edges[i].Metrics)
+	}
+}
+
 // machine maps hosts that are known to be one machine to one name.
 func machine(host string) string {
 	if IsLoopback(host) {
