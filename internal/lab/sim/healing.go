@@ -167,12 +167,16 @@ func (h *ward) call(from *machine, d healing.Dispatch) {
 		}
 	}
 	run.after(4*healPeriod, func() { hear(healing.Answer{}, context.DeadlineExceeded) })
-	s := h.spares[slices.IndexFunc(h.spares, func(s *spare) bool { return s.Name == d.To.Name })]
+	s := h.spare(d.To.Name)
 	w.transmit(&w.plan.Peers, w.self, func() {
 		if a, answers := s.answer(d.Call); answers && !from.lost {
 			w.transmit(&w.plan.Peers, run, func() { hear(a, nil) })
 		}
 	})
+}
+
+func (h *ward) spare(name string) *spare {
+	return h.spares[slices.IndexFunc(h.spares, func(s *spare) bool { return s.Name == name })]
 }
 
 func (s *spare) answer(c healing.Call) (_ healing.Answer, answers bool) {

@@ -29,10 +29,6 @@ func healScript(t *testing.T, hosts string, story func(w *World, h *ward)) {
 
 func (h *ward) seat(index int) healing.Seat { return h.facts().Seats[replicaName(index)] }
 
-func (h *ward) awaitStage(index int, stage healing.Stage) {
-	h.w.until(fmt.Sprintf("the seat of replica %d was %s", index, stage), func() bool { return h.seat(index).Stage == stage })
-}
-
 // awaitRebuilt waits until a replica is whole and current on a spare at a host.
 func (h *ward) awaitRebuilt(index int, host string) {
 	h.w.until(fmt.Sprintf("replica %d was rebuilt at %s", index, host), func() bool {
@@ -175,18 +171,24 @@ func TestHealingTurnsFromASpareThatIsLostOrTaken(t *testing.T) {
 	t.Parallel()
 	healScript(t, "a5 a6 a7 a8", func(w *World, h *ward) {
 		w.lose(false, w.machines[3])
-		h.awaitStage(3, healing.Copying)
+		var last healing.Seat
+		// next returns the spare of the next seat, as soon as that is at a stage.
+		next := func(stage healing.Stage) *spare {
+			w.until("another spare was "+string(stage), func() bool { return h.seat(3).Key != last.Key && h.seat(3).Stage == stage })
+			last = h.seat(3)
+			return h.spare(last.Spare)
+		}
 		rival := healing.Key{Group: 1}
-		h.spares[0].answer(healing.Call{Group: 1, Offer: &healing.Seat{Key: rival}})
-		w.until("the second spare had copied", h.spares[1].hasCopied)
-		h.spares[0].answer(healing.Call{Group: 1, Release: &rival})
-		h.spares[0].lost, h.spares[1].lost = true, true
-		h.spares[0].kill(0)
-		h.spares[1].kill(0)
-		w.until("the third had shut the old machine out", func() bool { return h.seat(3).Stage == healing.Seated })
-		h.spares[2].lost = true
-		h.spares[2].kill(0)
-		h.awaitRebuilt(3, "a8")
+		taken := next(healing.Copying)
+		taken.answer(healing.Call{Group: 1, Offer: &healing.Seat{Key: rival}})
+		w.expect(*taken.held == rival, "another group won the race")
+		for _, stage := range []healing.Stage{healing.Copying, healing.Seated} {
+			s := next(stage)
+			s.lost = true
+			s.kill(0)
+		}
+		h.awaitRebuilt(3, next(healing.Seated).Host)
+		taken.answer(healing.Call{Group: 1, Release: &rival})
 	})
 }
 

@@ -125,6 +125,9 @@ func Focused(names ...string) (func(seed uint64, trace io.Writer) Result, error)
 			w.count("theme: "+t.name, 1)
 			t.apply(&with, &w.plan, r)
 		}
+		if with.healing {
+			with.fences, with.split, with.moved, with.resized, with.grouped, w.plan.UpgradeBy = true, false, false, false, false, 0
+		}
 		return w.play(seed, with)
 	}, nil
 }

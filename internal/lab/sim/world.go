@@ -103,9 +103,6 @@ func runWith(seed uint64, trace io.Writer, with features) Result {
 // play runs the world's plan to its end.
 func (w *World) play(seed uint64, with features) Result {
 	r := w.rand
-	if with.healing {
-		with.fences, with.split, with.moved, with.resized, with.grouped, w.plan.UpgradeBy = true, false, false, false, false, 0
-	}
 	w.plan.shortenTimes(with, r)
 	if with.split {
 		return w.playSplits(seed, with)

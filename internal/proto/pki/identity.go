@@ -149,7 +149,7 @@ func (id Identity) Validate() error {
 	if reservedName.MatchString(id.Name) && !strings.HasPrefix(id.Name, string(id.Role)) {
 		return fmt.Errorf("name %q is reserved for the cluster's own use", id.Name)
 	}
-	if id.Role == RoleSpare && id.Spare == nil {
+	if id.Role == RoleSpare && (id.Spare == nil || id.Spare.Peer == "" || id.Spare.Link == "") {
 		return errors.New(`a spare's certificate needs its addresses; make one with "harrowgate heal add"`)
 	}
 	if len(id.Follow) > 0 && id.Role != RoleGateway {

@@ -81,7 +81,7 @@ func TestEachLinkTakesOnlyItsRole(t *testing.T) {
 	a := newAuthority(t)
 	holders := make(map[Role]*Credential)
 	for _, role := range roles {
-		holders[role] = issue(t, a, Identity{Name: "x", Role: role})
+		holders[role] = issue(t, a, Identity{Name: "x", Role: role, Spare: map[Role]*Spare{RoleSpare: &someSpare}[role]})
 	}
 	for _, accepted := range roles {
 		for role, holder := range holders {

@@ -149,8 +149,8 @@ func (h *Healer) watchRevocations(now time.Duration, v *View) {
 	}
 }
 
-func (h *Healer) atLeastDelay(periods time.Duration) time.Duration {
-	return max(h.facts.After, periods*h.config.Period)
+func (h *Healer) atLeastDelay(periods int) time.Duration {
+	return max(h.facts.After, time.Duration(periods)*h.config.Period)
 }
 
 // keepContacts has a contact for each spare that is available, or may still hold a seat of this group's that was called off.

@@ -18,7 +18,7 @@ func (s *stage) move(t *testing.T, limit time.Duration) (took time.Duration, err
 		ctx, cancel := context.WithTimeout(t.Context(), limit)
 		defer cancel()
 		s.began = time.Now()
-		s.mover = &Follower{Home: 1, Goal: Move{Since: 1}, Rate: s.rate, Book: s, Clock: SystemClock{}, Disk: &newDisk{stage: s}, Dial: s.dial, Tell: func(string) {}}
+		s.mover = &Follower{Home: 1, Goal: Move{Since: 1}, Rate: s.rate, QuietRate: s.quietRate, Book: s, Clock: SystemClock{}, Disk: &newDisk{stage: s}, Dial: s.dial, Tell: func(string) {}}
 		var held vsr.Recovered
 		if held, err = s.mover.Copy(ctx, s.found); err == nil && s.ended {
 			err = s.mover.Follow(ctx, &node{head: held.Head})
@@ -50,6 +50,9 @@ func TestACopyLeavesTheRestOfTheNetworkToWrites(t *testing.T) {
 	}{
 		{"twice the writes", &stage{rate: 1 << 20, behind: 2 * time.Second}, 2 * entryBytes * float64(time.Second/entryEvery)},
 		{"its rate", &stage{rate: 120e6, behind: 2 * time.Second}, 120e6},
+		{"a quiet group", &stage{rate: 1 << 20, quietRate: 150e6, behind: 5 * time.Second, ended: true}, 150e6},
+		{"what writes leave", &stage{rate: 1 << 20, quietRate: 150e6, logRate: 8e6, behind: 5 * time.Second, ended: true}, 110e6},
+		{"writes that wait", &stage{rate: 100e6, quietRate: 150e6, writesWait: true, behind: 5 * time.Second, ended: true}, 100e6},
 		{"a checkpoint", &stage{rate: 1 << 20, behind: time.Second, checkpointBytes: 20 << 20, checkpointEvery: time.Second, ended: true}, 1 << 20},
 	} {
 		t.Run(c.name, func(t *testing.T) {

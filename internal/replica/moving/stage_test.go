@@ -24,6 +24,9 @@ const (
 // A stage is all that surrounds a Follower and its Source: a log that is being written, two disks
 // and a network. It tells the mover that it may take over as soon as that asks.
 type stage struct {
+	quietRate, logRate int64 // the follower's, and what the source says
+	writesWait         bool
+
 	Replica // nil: a backup is asked only for the methods below
 
 	rate            int64
@@ -49,7 +52,7 @@ func (s *stage) State() State {
 	if !s.ended {
 		written += time.Since(s.began)
 	}
-	state := State{Serving: true, Applied: vsr.Op(written / entryEvery)}
+	state := State{Serving: true, LogRate: s.logRate, WritesWait: s.writesWait, Applied: vsr.Op(written / entryEvery)}
 	if s.checkpointEvery > 0 {
 		state.Checkpoint = vsr.Op(written.Truncate(s.checkpointEvery) / entryEvery)
 	}
