@@ -67,6 +67,9 @@ func (h *Healer) Status() *Status {
 	if !v.Leads {
 		return nil
 	}
+	if r := s.Rebuild; r != nil && h.Seat(r.Replica) != r.Seat {
+		s.Rebuild = nil // it has ended since
+	}
 	s.AfterMS, s.Spares = f.After.Milliseconds(), []SpareStatus{}
 	s.Pauses = slices.DeleteFunc(slices.Clone(f.Pauses), func(p Pause) bool { return !p.InForce(v.Date) })
 	for _, spare := range f.Spares {

@@ -50,9 +50,9 @@ func TestACopyLeavesTheRestOfTheNetworkToWrites(t *testing.T) {
 	}{
 		{"twice the writes", &stage{rate: 1 << 20, behind: 2 * time.Second}, 2 * entryBytes * float64(time.Second/entryEvery)},
 		{"its rate", &stage{rate: 120e6, behind: 2 * time.Second}, 120e6},
-		{"a quiet group", &stage{rate: 1 << 20, quietRate: 150e6, behind: 5 * time.Second, ended: true}, 150e6},
-		{"what writes leave", &stage{rate: 1 << 20, quietRate: 150e6, logRate: 8e6, behind: 5 * time.Second, ended: true}, 110e6},
-		{"writes that wait", &stage{rate: 100e6, quietRate: 150e6, writesWait: true, behind: 5 * time.Second, ended: true}, 100e6},
+		{"a quiet group", &stage{rate: 1 << 20, quietRate: 120e6, behind: 5 * time.Second, ended: true}, 120e6},
+		{"what writes leave", &stage{rate: 1 << 20, quietRate: 120e6, logRate: 4e6, behind: 5 * time.Second, ended: true}, 100e6},
+		{"writes that wait", &stage{rate: 100e6, quietRate: 120e6, writesWait: true, behind: 5 * time.Second, ended: true}, 100e6},
 		{"a checkpoint", &stage{rate: 1 << 20, behind: time.Second, checkpointBytes: 20 << 20, checkpointEvery: time.Second, ended: true}, 1 << 20},
 	} {
 		t.Run(c.name, func(t *testing.T) {
