@@ -100,6 +100,8 @@ func TestALostSiteAndThenAMachineAreHealedWithoutAnybody(t *testing.T) {
 	c := start(t, local.Options{Sites: threeSites, Edges: 1})
 	c.commandFails(argv("heal add 127.0.0.13"), "--site", "a, b, c")
 	c.commandFails(argv("heal add 127.0.0.11 --site b"), "is in site a")
+	c.commandFails(argv("heal add 127.0.0.13 --site A"), "no site", "--new-site")
+	c.commandFails(argv("heal add 127.0.0.23 --site c --disk-budget 1KiB"), "disk_budget")      // which records no site
 	for _, args := range []string{"127.0.0.23 --site b", "127.0.0.31", "127.0.0.32 --site c"} { // the second shares a replica's host
 		c.enrol(args)
 	}
@@ -151,7 +153,7 @@ func TestALostSiteAndThenAMachineAreHealedWithoutAnybody(t *testing.T) {
 
 func TestNothingIsRebuiltThatIsBackPausedOrOnlyCutOffFromItsPeers(t *testing.T) {
 	c := start(t, local.Options{Sites: threeSites, Faults: true, Edges: 1})
-	spare := c.enrol("127.0.0.41 --site d")
+	spare := c.enrol("127.0.0.41 --site d --new-site")
 	l := c.startLoad(trickleOfWrites)
 	_, backups := c.roles()
 	victim, stalled := backups[0], backups[1]
@@ -257,6 +259,8 @@ func TestAClusterOfSeatsAloneRestartsAndRotatesItsAuthority(t *testing.T) {
 		c.command(argv("status --wait --timeout 1m"))
 	}
 	c.command(argv("heal --after 1h"))
+	c.must(c.Edges[0].Kill())
+	c.awaitStatus("Margin: 1") // though no machine that cluster.toml was made with answers
 	restart()
 	c.store("after", 1)
 
@@ -267,6 +271,27 @@ func TestAClusterOfSeatsAloneRestartsAndRotatesItsAuthority(t *testing.T) {
 	c.must(c.Replicas[0].Kill())
 	c.awaitSeats(1)
 	c.command(argv("consume"), "before", "after")
+}
+
+func TestASalvageOrRestoreIsForTheHostsThatReplicasWereRebuiltOn(t *testing.T) {
+	c := start(t, local.Options{Sites: threeSites, Dir: t.TempDir(), Edges: 1})
+	c.enrol("127.0.0.13 --site a")
+	c.command(argv("heal --after 1s"))
+	c.must(c.replicasAt("a")[0].Kill())
+	seated, store := c.Replicas[c.awaitSeats(1)[0].Index], t.TempDir()
+	c.store("kept", 1)
+	c.command(argv("backup --to " + store))
+	c.must(c.EachReplica((*local.Replica).Kill), c.Edges[0].Kill())
+	for _, args := range []string{fmt.Sprint("salvage ", seated.Index, " --data ", seated.Data), "restore --from " + store} {
+		out := filepath.Join(t.TempDir(), "next")
+		c.command(argv(args + " --out " + out))
+		next, err := config.LoadCluster(out)
+		folder, failure := config.LoadReplica(next.ReplicaDir(seated.Index))
+		c.must(err, failure)
+		if at := next.Replicas[seated.Index].Peer; at != seated.Peer || folder.Listen.Peer != at || next.Sites.Of(config.Host(at)) != "a" || next.Spares != nil {
+			t.Errorf("%s has it at %s, listening at %s, and made %+v", args, at, folder.Listen.Peer, next)
+		}
+	}
 }
 
 func TestASpareThatClaimsASeatByItselfGetsNothing(t *testing.T) {

@@ -81,6 +81,7 @@ A host that has room for several replicas gets several spares.`,
 	}
 	var wish spares.Wish
 	cmd.Flags().StringVar(&wish.Site, "site", "", "the host's `site`, if the cluster has sites and does not know it")
+	cmd.Flags().BoolVar(&wish.NewSite, "new-site", false, "allow a site in which the cluster has no host yet")
 	cmd.Flags().IntVar(&wish.Count, "count", 1, "how many spares the host gets, each with a folder and ports of its own")
 	budget := AddBudgetFlag(cmd, "each one's disk budget (default that of the group's primary)")
 	return onPool(cli.Alone(cmd), func(ctx context.Context, op *cli.Operator, pool *spares.Pool, args []string) error {

@@ -16,6 +16,7 @@ import (
 	"corvale.example/harrowgate/internal/cli/clusterstatus"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/layout"
+	"corvale.example/harrowgate/internal/ops/spares"
 )
 
 const howAMoveGoes = `Copy each new folder to its host and start it there, while the old machine still
@@ -129,6 +130,7 @@ is left out is emptied. Few replicas move, and those of a group take over one at
 				spread[place] = ""
 			}
 		}
+		op.Cluster = spares.Known(op.Cluster, op.Groups.PeekDirectory(ctx))
 		op.Cluster.Sites = sites
 		if err = moveReplicas(ctx, op, statuses, spread, *rate, *dryRun, begun...); err == nil && !*dryRun {
 			recordSites(ctx, op, op.Cluster)

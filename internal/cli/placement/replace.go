@@ -17,6 +17,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/ops/layout"
+	"corvale.example/harrowgate/internal/ops/spares"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -72,7 +73,9 @@ it votes or answers.`,
 		}
 		clusterstatus.LearnMovePlans(op, op.Client.Group.Index, status)
 		forgetCalledOffMove(op, index, status)
-		recorded := op.Groups.PeekDirectory(ctx).Sites()
+		directory := op.Groups.PeekDirectory(ctx)
+		op.Cluster = spares.Known(op.Cluster, directory)
+		recorded := directory.Sites()
 		delete(recorded, strings.ToLower(*host)) // an operator who has lost a site may have taken it out of [sites]
 		sited, err := layout.WithRecordedSites(op.Cluster, recorded)
 		if err != nil && *host != "" {

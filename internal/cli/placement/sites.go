@@ -7,13 +7,15 @@ import (
 	"corvale.example/harrowgate/internal/cli"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/layout"
+	"corvale.example/harrowgate/internal/ops/spares"
 )
 
-// withSites wraps a command that places replicas, so that it keeps to the sites that any operator has given their hosts.
+// withSites wraps a command that places replicas, so that it keeps to the sites that any operator has given their hosts, and off the spares' ports.
 func withSites(run cli.Operation) cli.Operation {
 	return func(ctx context.Context, op *cli.Operator, args []string) (err error) {
 		before, _ := config.LoadCluster(op.Cluster.Dir) // the command has just read it
-		if op.Cluster, err = layout.WithRecordedSites(op.Cluster, op.Groups.PeekDirectory(ctx).Sites()); err != nil {
+		directory := op.Groups.PeekDirectory(ctx)
+		if op.Cluster, err = layout.WithRecordedSites(spares.Known(op.Cluster, directory), directory.Sites()); err != nil {
 			return err
 		}
 		if err := run(ctx, op, args); err != nil {

@@ -85,6 +85,9 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 		if !folders.Readdressed(op.Cluster) {
 			survivor.Listeners = folders.Listeners(op.Cluster, running)
 		}
+		for _, place := range survivor.FollowSeats(&op.Cluster) {
+			op.Warn(fmt.Errorf("%s has been rebuilt on a spare, and its host is now %s", op.Cluster.ReplicaName(place), config.Host(op.Cluster.Replicas[place].Peer)))
+		}
 		witnesses := witnessesOf(op, op.Cluster, survivor) // they have time limits of their own, and a salvage often outlasts --timeout
 		survivor.Seen, survivor.Leave = max(survivor.Seen, witnesses.read(cmd.Context())[op.Client.Group.Index]), witnesses.leaver(cmd.Context())
 		if op.SeveralGroups() {

@@ -176,12 +176,30 @@ func (f *finding) seek(ctx context.Context, c config.Cluster, group int, credent
 	// The replicas that the file lists may have retired and gone. An edge's word counts only if replicas bear it out.
 	edges := newNodes(credential.ClientTLS(pki.RoleEdge), c.HTTPSAddresses())
 	defer edges.http.CloseIdleConnections()
-	for _, a := range askAll[edgeNews](ctx, edges, f.patience, EdgeStatusPath, nil) {
-		f.hear(a.Value.Splits)
-		if told, news := a.Value.lineupAfter(l, group); news {
+	borneOut := func(e edgeNews) bool {
+		told, news := e.lineupAfter(l, group)
+		if news {
 			if told, answered = f.followLineups(ctx, n, []config.Lineup{told}); answered {
-				return told
+				l = told
 			}
+		}
+		return answered
+	}
+	for _, a := range askAll[edgeNews](ctx, edges, f.patience, EdgeStatusPath, nil) {
+		if f.hear(a.Value.Splits); borneOut(a.Value) {
+			return l
+		}
+	}
+	// They may all have been rebuilt on spares.
+	var addresses []string
+	for _, s := range c.Spares {
+		addresses = append(addresses, s.Admin)
+	}
+	spares := newNodes(f.groupTLS(c, group, credential), addresses)
+	defer spares.http.CloseIdleConnections()
+	for _, a := range askAll[Status](ctx, spares, f.patience, pathStatus, nil) {
+		if a.Value.Lineups.Own == l.Number && borneOut(edgeNews{Moves: map[int][]config.Residence{group: a.Value.Moves}}) {
+			break
 		}
 	}
 	return l

@@ -257,7 +257,7 @@ func (c Cluster) AddressesOn(host string, place int) ReplicaAddresses {
 		return strings.EqualFold(Host(r.Peer), host) && portOf(r.Peer) == portOf(next.Peer)
 	}
 	group, _ := c.Seat(place)
-	others := slices.Concat(c.Replicas[:c.Place(group.Index, 0)], c.Replicas[c.Place(group.Index+1, 0):], c.OtherReplicas())
+	others := slices.Concat(c.Replicas[:c.Place(group.Index, 0)], c.Replicas[c.Place(group.Index+1, 0):], c.OtherReplicas(), c.Spares)
 	for other := range c.Replicas {
 		// One that is leaving that host may still run there.
 		if former, moved := c.Former[c.ReplicaName(other)]; moved && other != place {

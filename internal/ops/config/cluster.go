@@ -38,6 +38,7 @@ type Cluster struct {
 	Sites     Sites                       `toml:"sites,omitempty"`
 	Replicas  []ReplicaAddresses          `toml:"replica"`
 	Edges     []EdgeAddresses             `toml:"edge"`
+	Spares    []ReplicaAddresses          `toml:"spare,omitempty" comment:"As this folder last heard of them. Editing this list changes no spare."`
 	Former    map[string]ReplicaAddresses `toml:"former,omitempty" comment:"Where replicas were before they were told to move, and are until they have."`
 	// MovedAt has the [Residence.Since] of each replica that has moved, so that a copy of this file can tell when it is out of date.
 	MovedAt map[string]uint64 `toml:"moved_at,omitempty"`

@@ -25,10 +25,10 @@ func (f *Forked) validate() error {
 	return errors.Join(checkReplicaCount(len(f.Peers)), checkDial("from", f.Peers), within("copy_rate", f.CopyRate, MiB, 1<<50))
 }
 
-// FreeAddresses returns, for each host, the first ports that no replica of this folder has there, in any lineup.
+// FreeAddresses returns, for each host, the first ports that no replica or spare of this folder has there, in any lineup.
 func (c Cluster) FreeAddresses(hosts []string) (free []ReplicaAddresses) {
 	for _, host := range hosts {
-		used := slices.Concat(c.Replicas, c.OtherReplicas(), free)
+		used := slices.Concat(c.Replicas, c.OtherReplicas(), c.Spares, free)
 		for _, former := range c.Former {
 			used = append(used, former)
 		}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -64,19 +63,6 @@ func LoadSpare(dir string) (Spare, error) {
 // Validate reports everything that is wrong with s.
 func (s Spare) Validate() error {
 	return errors.Join(checkDiskBudget(cmp.Or(s.DiskBudget, DefaultDiskBudget)), checkDial("admin", []string{s.Admin}), s.Listen.validate("listen"))
-}
-
-// SpareAddresses returns the first ports on a host that no replica of a cluster has, or is to get, and that are not among some others.
-func SpareAddresses(c Cluster, host string, others []ReplicaAddresses) ReplicaAddresses {
-	used := slices.Concat(c.Replicas, c.OtherReplicas(), slices.Collect(maps.Values(c.Former)), others)
-	for nth := 0; ; nth++ {
-		next := replicaAt(host, c.BasePort(), nth)
-		if !slices.ContainsFunc(used, func(r ReplicaAddresses) bool {
-			return machine(Host(r.Peer)) == machine(host) && portOf(r.Peer) == portOf(next.Peer)
-		}) {
-			return next
-		}
-	}
 }
 
 // CreateSpare makes the folder dir, for a spare of that folder's name which others dial at some addresses. listenHost is as in [Cluster].

@@ -75,7 +75,7 @@ func CreateSuccessor(c config.Cluster, dir string, issuer config.Cluster, fill, 
 	}
 	parent := c
 	c.Resized = c.Resized.WithoutOther(0)
-	c.Dir, c.Origin, c.Former, c.MovedAt = dir, new(c.AuthorityID()), nil, nil
+	c.Dir, c.Origin, c.Former, c.MovedAt, c.Spares = dir, new(c.AuthorityID()), nil, nil, nil
 	rand.Read(c.ID[:])
 	return create(c, authority.For(c.ID), register, func(successor config.Cluster) error {
 		if err := errors.Join(registry.Of(parent).CopySignerFiles(registry.Of(successor)), registry.Of(parent).BequeathNotes(registry.Of(successor))); err != nil {

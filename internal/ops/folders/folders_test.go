@@ -179,6 +179,27 @@ func TestReplaceReplicaOnAnotherHost(t *testing.T) {
 	}
 }
 
+func TestANewReplicaDoesNotGetASparesPorts(t *testing.T) {
+	c := made(t)
+	c.Spares = c.FreeAddresses([]string{"r9"})
+	if at := c.Spares[0].Peer; c.AddressesOn("r9", 1).Peer == at || c.FreeAddresses([]string{"r9"})[0].Peer == at {
+		t.Errorf("a replica may get %s", at)
+	}
+}
+
+func TestAReplicasCertificatesFollowARebuildThatIsDatedAhead(t *testing.T) {
+	c := made(t)
+	seat := uint64(time.Now().Add(30 * time.Second).UnixNano())
+	c.MovedAt = map[string]uint64{"replica-1": seat, "replica-2": seat + uint64(time.Hour)}
+	renewed := must(Renew(c, must(c.Authority()), "replica-1"))
+	time.Sleep(2 * time.Millisecond)
+	if replaced := must(ReplaceReplica(&c, 1, "r9")); renewed.Issued <= seat || replaced.Issued <= renewed.Issued {
+		t.Errorf("the seat is dated %d, the renewal %d, and the replacement %d", seat, renewed.Issued, replaced.Issued)
+	}
+	_, err := Renew(c, must(c.Authority()), "replica-2")
+	wantError(t, err, "can have no certificate until then")
+}
+
 func TestAReplacementKeepsTheFailureTimeout(t *testing.T) {
 	c := made(t)
 	edited := must(config.LoadReplica(c.ReplicaDir(1)))

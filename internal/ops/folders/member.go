@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
 )
 
 // A member is a holder of one of the credentials kept in the cluster's folder.
@@ -47,6 +49,16 @@ func CertifiedHosts(c config.Cluster) (hosts []string) {
 	return append(hosts, c.EdgeNames...)
 }
 
+// dateAfter dates a replica's certificate after its last move or rebuild, which another machine's clock has dated. A later call gives a later date.
+func dateAfter(moved uint64, now time.Time) (uint64, error) {
+	arrival := time.Unix(0, int64(moved))
+	room := broker.RevocationLead - arrival.Sub(now)
+	if room <= 0 {
+		return 0, fmt.Errorf("it reached its host at %s, and can have no certificate until then; check this machine's clock", arrival.UTC().Format(time.RFC3339))
+	}
+	return max(uint64(now.UnixNano()), moved+1+uint64(room.Milliseconds())), nil
+}
+
 // Renew gives one of [Cluster.Members] a new key and certificate. The old
 // certificate stays valid until it expires or is revoked.
 func Renew(c config.Cluster, authority *pki.Authority, name string) (*pki.Credential, error) {
@@ -63,6 +75,10 @@ func Renew(c config.Cluster, authority *pki.Authority, name string) (*pki.Creden
 	id := pki.Identity{Name: m.name, Role: m.role, Group: m.group}
 	if m.role == pki.RoleReplica {
 		id.Lineup = c.Resized.Of(m.group.Index).Lineup
+		var err error
+		if id.Issued, err = dateAfter(c.MovedAt[name], time.Now()); err != nil {
+			return nil, fmt.Errorf("%s: %w", name, err)
+		}
 	}
 	if m.role == pki.RoleEdge {
 		hosts = append(hosts, c.EdgeNames...)

@@ -25,6 +25,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/edges"
 	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/ops/registry"
+	"corvale.example/harrowgate/internal/ops/spares"
 	"corvale.example/harrowgate/internal/proto/cursor"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
@@ -150,9 +151,23 @@ func (s source) earlier() []config.Cluster {
 	return slices.Concat(s.kin.real, s.kin.rehearsals)
 }
 
-// known returns the old cluster's file, with the edges that have been added and removed from other folders.
+// known returns the old cluster's file, with the edges that have been added and removed from other folders, and the replicas that have been rebuilt on spares.
 func (s source) known() config.Cluster {
-	return edges.Known(s.old, admin.Directory{Facts: s.rememberedFacts()})
+	directory := admin.Directory{Facts: s.rememberedFacts()}
+	return spares.WithSeats(edges.Known(s.old, directory), directory)
+}
+
+// FollowSeats gives a cluster's replicas the spares on which the survivor knows them to have been rebuilt, and returns their places.
+func (s Survivor) FollowSeats(c *config.Cluster) (places []int) {
+	filed := c.Replicas
+	*c = spares.WithSeats(*c, admin.Directory{Facts: source{old: *c, place: s.Place, data: s.Data}.rememberedFacts()})
+	for place := range filed {
+		if c.Replicas[place] != filed[place] {
+			places = append(places, place)
+			delete(s.Listeners.Replicas, place)
+		}
+	}
+	return places
 }
 
 // furnish is bequeath for a folder that has just been made. It also tells the new edges where the old ones are.

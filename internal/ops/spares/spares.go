@@ -65,6 +65,7 @@ func (p *Pool) Available() []healing.Spare {
 // A Wish describes the spares to enrol on one host.
 type Wish struct {
 	Host, Site string
+	NewSite    bool // the cluster has no host in that site yet
 	Count      int
 	DiskBudget config.Size // 0 for that of the primary which gives it a seat
 	Running    folders.Running
@@ -81,13 +82,11 @@ func (p *Pool) Enrol(ctx context.Context, w Wish) (made []config.Spare, _ error)
 	if room := healing.MaxSpares - len(p.Available()); w.Count < 1 || w.Count > room {
 		return nil, fmt.Errorf("cannot enrol %d spares; a cluster has at most %d, so give from 1 to %d", w.Count, healing.MaxSpares, room)
 	}
-	if err := cmp.Or(config.CheckHost(w.Host), p.checkFormat(ctx)); err != nil {
+	sites, err := p.sitesWith(w)
+	if err := cmp.Or(config.CheckHost(w.Host), err, p.checkFormat(ctx)); err != nil {
 		return nil, err
 	}
-	facts, err := p.recordSites(ctx, strings.ToLower(w.Host), w.Site)
-	if err != nil {
-		return nil, err
-	}
+	var facts []directory.Fact
 	places, err := p.place(w)
 	for _, at := range places {
 		at.Metrics = w.Running.MetricsLike(at.Metrics)
@@ -98,14 +97,21 @@ func (p *Pool) Enrol(ctx context.Context, w Wish) (made []config.Spare, _ error)
 			facts = append(facts, healing.Spare{Name: name, Cluster: p.cluster.ID.String(), Host: strings.ToLower(w.Host), Peer: at.Peer, Link: at.Link, Admin: at.Admin}.Fact())
 		}
 	}
+	var sited []directory.Fact
 	if err == nil {
-		err = p.log(ctx, facts...)
+		sited, err = p.recordSites(ctx, sites)
+	}
+	if err == nil {
+		err = p.log(ctx, append(sited, facts...)...)
 	}
 	if err != nil {
 		for _, spare := range made {
 			err = errors.Join(err, os.RemoveAll(spare.Dir))
 		}
 		return nil, err
+	}
+	if err := p.file(); err != nil {
+		p.warn(err)
 	}
 	return made, nil
 }
@@ -120,26 +126,35 @@ func (p *Pool) checkFormat(ctx context.Context) error {
 	return errors.New("spares need format 7, so finish the cluster's upgrade first")
 }
 
-// recordSites sees to it that the directory has the site of a host, and of every replica's. It returns those facts, which no group may get later than the spare's.
-func (p *Pool) recordSites(ctx context.Context, host, site string) (facts []directory.Fact, _ error) {
+// sitesWith returns the site of every replica's host, and of a new spare's. It returns none for a cluster without sites.
+func (p *Pool) sitesWith(w Wish) (map[string]string, error) {
 	cluster, err := layout.WithRecordedSites(p.cluster, p.Sites)
 	if err != nil {
 		return nil, err
 	}
-	switch known := cmp.Or(p.Sites[host], cluster.Sites.Of(host)); {
-	case len(cluster.Sites) == 0 && site != "":
+	host, sites := strings.ToLower(w.Host), layout.SitesInUse(cluster)
+	taken, names := maps.Clone(sites), slices.Collect(maps.Keys(cluster.Sites))
+	for _, s := range p.Available() {
+		taken[s.Host], names = p.Sites[s.Host], append(names, p.Sites[s.Host])
+	}
+	names = slices.Compact(slices.Sorted(slices.Values(names)))
+	switch sites[host] = cmp.Or(w.Site, p.Sites[host], cluster.Sites.Of(host)); {
+	case len(cluster.Sites) == 0 && w.Site != "":
 		return nil, errors.New(`the cluster has no sites; first give its hosts theirs, with "harrowgate spread --site"`)
 	case len(cluster.Sites) == 0:
 		return nil, nil
-	case site == "" && known == "":
-		return nil, fmt.Errorf("say which site %s is in, with --site; the cluster has %s", host, strings.Join(slices.Sorted(maps.Keys(cluster.Sites)), ", "))
-	case site != "" && known != "" && site != known:
-		return nil, fmt.Errorf("%s is in site %s, not in %s", host, known, site)
-	default:
-		site = cmp.Or(site, known)
+	case sites[host] == "":
+		return nil, fmt.Errorf("say which site %s is in, with --site; the cluster has %s", host, strings.Join(names, ", "))
+	case cmp.Or(taken[host], cluster.Sites.Of(host), sites[host]) != sites[host]:
+		return nil, fmt.Errorf("%s is in site %s, not in %s", host, cmp.Or(taken[host], cluster.Sites.Of(host)), sites[host])
+	case !w.NewSite && !slices.Contains(names, sites[host]):
+		return nil, fmt.Errorf("the cluster has no site %q, only %s; if that one can fail apart from all of those, add --new-site", sites[host], strings.Join(names, ", "))
 	}
-	sites := layout.SitesInUse(cluster)
-	sites[host] = site
+	return sites, nil
+}
+
+// recordSites sees to it that the directory has some hosts' sites. It returns those facts, which no group may get later than a spare's.
+func (p *Pool) recordSites(ctx context.Context, sites map[string]string) (facts []directory.Fact, _ error) {
 	if slices.ContainsFunc(slices.Collect(maps.Keys(sites)), func(host string) bool { return sites[host] != p.Sites[host] }) {
 		if err := p.groups[0].RecordSites(ctx, sites); err != nil {
 			return nil, fmt.Errorf("group 0 must record the hosts' sites first: %w", err)
@@ -158,18 +173,13 @@ func (p *Pool) recordSites(ctx context.Context, host, site string) (facts []dire
 	return facts, nil
 }
 
-func (p *Pool) place(w Wish) (places []config.ReplicaAddresses, _ error) {
+func (p *Pool) place(w Wish) ([]config.ReplicaAddresses, error) {
 	if w.Addresses != nil {
 		return w.Addresses(w.Host, w.Count)
 	}
-	var used []config.ReplicaAddresses
-	for _, s := range p.Available() {
-		used = append(used, config.ReplicaAddresses{Peer: s.Peer})
-	}
-	for range w.Count {
-		places = append(places, config.SpareAddresses(p.cluster, w.Host, slices.Concat(used, places)))
-	}
-	return places, nil
+	c := p.cluster
+	c.Spares = addressesOf(p.Spares, healing.Spare.Available)
+	return c.FreeAddresses(slices.Repeat([]string{w.Host}, w.Count)), nil
 }
 
 // Remove keeps a spare from getting a seat, and calls off one that it is copying for.

@@ -40,6 +40,8 @@ type Spare struct {
 
 	Removed bool `json:"removed,omitempty"`
 	Seated  *Key `json:"seated,omitempty"`
+	// From is the host whose replica it has become.
+	From string `json:"from,omitempty"`
 }
 
 // Available reports whether a group may give the spare a seat.

@@ -243,6 +243,8 @@ func (h *Healer) holdOf(v *View, index int) (Hold, string) {
 	switch hold, why := forbids(v, &h.facts, index); {
 	case hold != "":
 		return hold, why
+	case v.DateInDoubt:
+		return HoldDelay, "the cluster's date has jumped ahead, so it waits as long for a correction, or a day"
 	case h.fresh[index].awaited:
 		return HoldDelay, "its new machine has yet to be heard"
 	case m.Away >= min(after, patience*h.config.Period) && m.Unreached < claimLife*h.config.Period:
@@ -303,7 +305,7 @@ func (h *Healer) decide(v *View, seat Seat, done func(error)) {
 	}
 	d := Decision{seat, []directory.Fact{replacing(h.log.Directory(), directory.Seat.Key(seat.Replica), seat, v.Date)}}
 	if spare := h.facts.Spare(seat.Spare); seat.Stage == Seated {
-		spare.Seated = &seat.Key
+		spare.Seated, spare.From = &seat.Key, seat.From
 		d.Facts = append(d.Facts, spare.Fact())
 	}
 	h.deciding = true
