@@ -16,12 +16,17 @@ func followResize(ctx context.Context, op *cli.Operator) {
 		return
 	}
 	group := op.Client.Group.Index
-	if l := admin.ServingLineup(ctx, op.Cluster, group, credential); l.Number != op.Client.Lineup {
-		op.Client.Close()
+	switch l := admin.ServingLineup(ctx, op.Cluster, group, credential); {
+	case l.Number != op.Client.Lineup:
 		op.Cluster = op.Cluster.WithLineup(group, l)
-		if groups, err := admin.OpenGroups(op.Cluster); err == nil {
-			op.Groups, op.Client = groups, groups[group]
-		}
+	case !slices.Equal(l.Replicas, op.Cluster.Lineup(group).Replicas): // all have moved, or been rebuilt
+		op.Cluster = admin.Serving(ctx, op.Cluster)
+	default:
+		return
+	}
+	op.Client.Close()
+	if groups, err := admin.OpenGroups(op.Cluster); err == nil {
+		op.Groups, op.Client = groups, groups[group]
 	}
 }
 

@@ -1,0 +1,55 @@
+# Healing
+
+A lost machine left its groups short until a person ran `replace`. Now a group's primary rebuilds the replica on a spare: see [the manual](../docs/manual/heal.md) and [the mechanism](../docs/internals/healing.md).
+A rebuild is a [move](moving-replicas.md) without an old machine, so replication has no new rule. It relies on [fences](fences.md) for restarts meanwhile.
+
+## Identity
+
+A rebuild must need no authority and no signer, since those may be in the lost site.
+
+| option | verdict |
+|---|---|
+| The authority signs a spare's addresses. The spare claims a seat itself, and a node believes that only if its book has the replica there. | Chosen. Books already carry moves to peers and edges. |
+| The primary signs a letter | A seated primary's letter needs its own, so chains grow. And a revoked primary can still sign. |
+| Sealed certificates for every seat, made in advance | Their number is spares times replicas, and a resize or split makes them useless. |
+| Every host has a certificate, and every replica is a seat, as in the design study | It changes every cluster, with or without spares. |
+
+The price: a party without a book cannot check a claim. So a stolen spare can do what a revoked replica can, as [listed](../docs/reference/security.md).
+
+## Where we left the design study
+
+| the study | what was built, and why |
+|---|---|
+| A host's agent runs any number of replicas | A spare is one folder, and takes one seat. It needs no supervisor, and `--count` makes several. |
+| The signer turns a seat into a certificate | An operator's `renew` does, at leisure. |
+| A replica is fenced first, and a whole site waits three times as long | One delay, from the last time that any replica or edge heard it. The rule for sites already limits what a lost site causes. |
+| A daily cap on rebuilds | Each spare is used once, so their number is the cap. |
+| The old machine returns as a spare | A person erases it. We delete no data that may be a last copy. |
+| The copy uses the allowance for background work, with a cap for each site | That allowance aims at 30 ms of added delay, which is too much here. The rate follows the log's own instead, with no cap for a site. |
+
+## What testing found
+
+The simulator, under `-focus healing`:
+
+- A replica that had just returned still counted as away for one tick.
+- A pause that was made while the date was far ahead outlasted the date's correction.
+- A spare could turn from one dead source to the other for ever.
+
+After those fixes, 1,913 seeds of that theme passed, and 1,260 that mixed it with the others. Stories kill the primary, the spare and others at each of eight steps. All 18 planted bugs are caught.
+
+Real processes showed that a replica which is cut off from its peers still tells edges that it serves, and that a spare could dial itself.
+
+An independent test, by a model, found three faults in the operator's commands, all mended:
+
+- `salvage` and `restore` made folders for the machines that had died, and no command found a group of seats while the edges were down.
+- A mistyped `--site` became a site of its own, so three of five replicas could end in one.
+- `move`, `replace`, `resize` and `split` gave a new replica a free spare's ports.
+
+A review by a model found that a seat which is dated ahead shuts out an operator's replacement. Certificates now follow a seat that is up to a minute ahead, and no seat is made soon after a larger jump.
+
+## Limits
+
+- If the date is ahead and the primary has not seen it jump, or for over a day, operators cannot replace, move or renew that replica until the seat's date. Healing still can.
+- A spare that answers but never catches up keeps its rebuild until `heal remove`.
+- A spare that was copying when its group was salvaged stays taken.
+- The study's drills ran as process tests on loopback, with cut links injected. In the built-in drill, spares can be killed but take no other fault.
