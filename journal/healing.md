@@ -39,17 +39,21 @@ After those fixes, 1,913 seeds of that theme passed, and 1,260 that mixed it wit
 
 Real processes showed that a replica which is cut off from its peers still tells edges that it serves, and that a spare could dial itself.
 
-An independent test, by a model, found three faults in the operator's commands, all mended:
+An independent test, by a model, lost no record, under power cuts at each step and six site losses in turn. It found these, which are mended:
 
-- `salvage` and `restore` made folders for the machines that had died, and no command found a group of seats while the edges were down.
+- `salvage` and `restore` made folders for the machines that had died, and no command found a group of seats while the edges were down, or an old machine answered.
 - A mistyped `--site` became a site of its own, so three of five replicas could end in one.
 - `move`, `replace`, `resize` and `split` gave a new replica a free spare's ports.
+- A spare with a full file system kept its seat for good, or was chosen again and again.
+- An offline rotation named the dead machine's certificate.
 
 A review by a model found that a seat which is dated ahead shuts out an operator's replacement. Certificates now follow a seat that is up to a minute ahead, and no seat is made soon after a larger jump.
 
 ## Limits
 
 - If the date is ahead and the primary has not seen it jump, or for over a day, operators cannot replace, move or renew that replica until the seat's date. Healing still can.
+- A replica that is heard is never rebuilt, even if its disk hangs or only a clone is heard. Nor is one that returns after all its peers were rebuilt, and so trusts none. The test found these, and `status` now asks a person to stop it.
+- A spare whose disk budget is below the log's size gets a seat all the same.
 - A spare that answers but never catches up keeps its rebuild until `heal remove`.
 - A spare that was copying when its group was salvaged stays taken.
 - The study's drills ran as process tests on loopback, with cut links injected. In the built-in drill, spares can be killed but take no other fault.

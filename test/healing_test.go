@@ -253,14 +253,20 @@ func TestAClusterOfSeatsAloneRestartsAndRotatesItsAuthority(t *testing.T) {
 	}
 	c.command(argv("heal --after 1s"))
 	c.store("before", 1)
-	for _, r := range slices.Clone(c.Replicas) {
+	old, first := slices.Clone(c.Replicas), c.Config.Replicas[0].Admin
+	for _, r := range old {
 		c.must(r.Kill())
 		c.awaitSeats(1)
 		c.command(argv("status --wait --timeout 1m"))
 	}
 	c.command(argv("heal --after 1h"))
-	c.must(c.Edges[0].Kill())
-	c.awaitStatus("Margin: 1") // though no machine that cluster.toml was made with answers
+	c.must(c.Edges[0].Kill(), old[0].Start())
+	c.eventually("the old machine answers", func() error {
+		_, err := admin.Post[admin.Status](c.ctx(), admin.NewNode(c.issue("admin", pki.RoleAdmin), pki.RoleReplica, first), localtest.Patience, "/v1/status", nil)
+		return err
+	})
+	c.awaitStatus("Margin: 1") // though cluster.toml lists no replica that serves
+	c.must(old[0].Kill())
 	restart()
 	c.store("after", 1)
 

@@ -103,7 +103,7 @@ func SurveyHealing(ctx context.Context, op *cli.Operator, pool *spares.Pool) Hea
 	r.Groups, _ = cli.EachGroup(op, func(op *cli.Operator) (*healing.Status, error) {
 		return Report{Overview: op.Client.Glance(ctx)}.Healing(), nil
 	})
-	order := []string{healing.Unasked, healing.Free, healing.Held, healing.Unreachable}
+	order := []string{healing.Unasked, healing.Free, healing.Held, healing.Unfit, healing.Unreachable}
 	for _, spare := range pool.Available() {
 		worst := healing.SpareStatus{Name: spare.Name, Host: spare.Host, Site: pool.Sites[spare.Host], State: healing.Unasked}
 		for _, h := range r.Groups {

@@ -104,7 +104,7 @@ func healingMetrics(s *healing.Status, counts healing.Counts) []telemetry.Metric
 	for _, w := range s.Waits {
 		waits[w.Hold]++
 	}
-	for _, state := range []string{healing.Free, healing.Held, healing.Unreachable} {
+	for _, state := range []string{healing.Free, healing.Held, healing.Unfit, healing.Unreachable} {
 		add("healing_spares", "Spares, by what they last told the primary.", "state", state, spares[state])
 	}
 	for _, hold := range healing.Holds {

@@ -170,20 +170,21 @@ func (f *finding) seek(ctx context.Context, c config.Cluster, group int, credent
 		known = []config.Lineup{*other, known[0]}
 	}
 	l, answered := f.followLineups(ctx, n, known)
-	if answered {
+	if f.serves {
 		return l
 	}
-	// The replicas that the file lists may have retired and gone. An edge's word counts only if replicas bear it out.
+	// The replicas that the file lists may have retired and gone, or been replaced without knowing it. An edge's word counts only if replicas bear it out.
 	edges := newNodes(credential.ClientTLS(pki.RoleEdge), c.HTTPSAddresses())
 	defer edges.http.CloseIdleConnections()
 	borneOut := func(e edgeNews) bool {
 		told, news := e.lineupAfter(l, group)
 		if news {
-			if told, answered = f.followLineups(ctx, n, []config.Lineup{told}); answered {
-				l = told
-			}
+			told, news = f.followLineups(ctx, n, []config.Lineup{told})
 		}
-		return answered
+		if news = news && (f.serves || !answered); news {
+			l = told
+		}
+		return news
 	}
 	for _, a := range askAll[edgeNews](ctx, edges, f.patience, EdgeStatusPath, nil) {
 		if f.hear(a.Value.Splits); borneOut(a.Value) {

@@ -32,7 +32,13 @@ type node struct {
 
 func (r *Rotator) nodes() (nodes []node) {
 	for i, replica := range r.Cluster.Replicas {
-		nodes = append(nodes, node{r.Cluster.ReplicaName(i), replica.Admin, pki.RoleReplica})
+		name := r.Cluster.ReplicaName(i)
+		for _, s := range r.Spares {
+			if s.Seated != nil && s.Seated.Replica == name && s.Seated.Since == r.Cluster.MovedAt[name] {
+				name = s.Name + " (in its seat/)" // the replica's own folder here is the old machine's
+			}
+		}
+		nodes = append(nodes, node{name, replica.Admin, pki.RoleReplica})
 	}
 	for i, address := range r.Cluster.HTTPSAddresses() {
 		nodes = append(nodes, node{r.Cluster.EdgeName(i), address, pki.RoleEdge})

@@ -15,6 +15,8 @@ const (
 	claimWindow = 3
 	// A claim, or an answer, is good for claimLife.
 	claimLife = 4
+	// unfitFor is how long a spare that could not hold a seat refuses others.
+	unfitFor = 1200
 )
 
 // A Call goes from a primary to a spare. It may be lost, repeated or late. With only Group set it asks how the spare is.
@@ -33,6 +35,7 @@ type Answer struct {
 	Holds *Key   `json:"holds,omitempty"` // nil if the spare is free
 	Doing string `json:"doing,omitempty"` // for the seat that it holds
 	Yours bool   `json:"yours,omitempty"` // it is free, and no other group needs it more
+	Unfit string `json:"unfit,omitempty"` // why it cannot hold a replica
 }
 
 // A Folder is where a spare keeps its seat.
@@ -49,7 +52,13 @@ type Folder interface {
 type Desk struct {
 	Period time.Duration
 	claims [wire.MaxGroups]claim
+
+	unfit   string
+	unfitAt time.Duration
 }
+
+// Fail has the spare give up any seat that has yet to take over, and take no other for a while.
+func (d *Desk) Fail(now time.Duration, why string) { d.unfit, d.unfitAt = why, now }
 
 type claim struct {
 	stands      bool
@@ -59,16 +68,21 @@ type claim struct {
 
 // Answer takes a call at a monotonic time. Its error is the folder's.
 func (d *Desk) Answer(now time.Duration, c Call, folder Folder) (Answer, error) {
+	if now-d.unfitAt > unfitFor*cmp.Or(d.Period, DefaultPeriod) {
+		d.unfit = ""
+	}
 	switch held := folder.Holds(); {
 	case held != nil && c.Release != nil && *c.Release == *held:
 		folder.Vacate()
+	case d.unfit != "":
 	case held == nil && c.Offer != nil:
 		if err := folder.Take(*c.Offer); err != nil {
+			d.Fail(now, "it cannot save a seat: "+err.Error())
 			return Answer{}, err
 		}
 	}
-	if held := folder.Holds(); held != nil || c.Group < 0 || c.Group >= len(d.claims) {
-		return Answer{Holds: held}, nil
+	if held := folder.Holds(); held != nil || d.unfit != "" || c.Group < 0 || c.Group >= len(d.claims) {
+		return Answer{Holds: held, Unfit: d.unfit}, nil
 	}
 	return Answer{Yours: d.weigh(now, c)}, nil
 }

@@ -51,6 +51,18 @@ func TestASpareKeepsItsSeatUntilThatVerySeatIsReleased(t *testing.T) {
 	}
 }
 
+func TestASpareThatHasFailedTakesNoSeatForAWhile(t *testing.T) {
+	var d Desk
+	f, offer := &folder{}, Call{Offer: &Seat{Key: Key{Since: 1}}}
+	d.Fail(time.Second, "full")
+	if a, _ := d.Answer(9*time.Minute, offer, f); a != (Answer{Unfit: "full"}) {
+		t.Errorf("it answers %+v", a)
+	}
+	if a, _ := d.Answer(11*time.Minute, offer, f); a.Holds == nil || a.Unfit != "" {
+		t.Errorf("later it answers %+v", a)
+	}
+}
+
 func TestAPauseFromAWrongDateEndsWithItsCorrection(t *testing.T) {
 	right := time.Unix(1_800_000_000, 0)
 	wrong := right.AddDate(1, 0, 0)

@@ -69,6 +69,8 @@ type freshness struct {
 	revokedBefore uint64
 	awaited       bool
 	since         time.Duration
+	// unwellSince is when this primary last found the replica present or silent.
+	unwellSince time.Duration
 }
 
 // A Dispatch is a call that the host is to make. It reports the outcome through Hear, whatever that is.
@@ -139,12 +141,15 @@ func (h *Healer) Tick(now time.Duration) []Dispatch {
 func (h *Healer) watchRevocations(now time.Duration, v *View) {
 	for i, m := range v.Members {
 		if i == len(h.fresh) {
-			h.fresh = append(h.fresh, freshness{revokedBefore: m.RevokedBefore})
+			h.fresh = append(h.fresh, freshness{revokedBefore: m.RevokedBefore, unwellSince: now})
 		}
 		if f := &h.fresh[i]; f.revokedBefore != m.RevokedBefore {
-			*f = freshness{m.RevokedBefore, true, now}
+			*f = freshness{m.RevokedBefore, true, now, now}
 		} else if m.Present || now-f.since >= h.atLeastDelay(grace) {
 			f.awaited = false
+		}
+		if !v.Leads || m.Present || m.Away > 0 {
+			h.fresh[i].unwellSince = now
 		}
 	}
 }
@@ -176,6 +181,8 @@ func (h *Healer) pursue(now time.Duration, v *View, seat Seat) {
 	case why != "":
 	case c.answer == nil && now-c.heardAt >= h.atLeastDelay(patience):
 		why = "the spare has stopped answering"
+	case c.answer != nil && c.answer.Unfit != "":
+		why = "the spare is unfit: " + c.answer.Unfit
 	case c.answer == nil || c.answer.Holds == nil:
 	case *c.answer.Holds == seat.Key:
 		h.status.Rebuild.Doing = c.answer.Doing
@@ -218,6 +225,9 @@ func (h *Healer) isOver(spare string, held Key) bool {
 func (h *Healer) review(now time.Duration, v *View, underWay *Seat) (claimed map[string]bool) {
 	claimed, busy := map[string]bool{}, underWay != nil
 	for i, m := range v.Members {
+		if hold, _ := forbids(v, &h.facts, i); hold == "" && now-h.fresh[i].unwellSince >= h.atLeastDelay(grace) {
+			h.status.Waits = append(h.status.Waits, Wait{m.Name, HoldUnwell, "it is heard, and does not rejoin; unless it is catching up, stop it and any copy of it, and it will be rebuilt"})
+		}
 		if m.Present || m.Away == 0 || underWay != nil && underWay.Index == i {
 			continue
 		}
@@ -248,7 +258,7 @@ func (h *Healer) holdOf(v *View, index int) (Hold, string) {
 	case h.fresh[index].awaited:
 		return HoldDelay, "its new machine has yet to be heard"
 	case m.Away >= min(after, patience*h.config.Period) && m.Unreached < claimLife*h.config.Period:
-		return HoldNetwork, "edges reach it and the other replicas do not, so look at the network between the replicas"
+		return HoldNetwork, "edges reach it and the other replicas do not, so look at its log and at the network between them, or stop it, and it will be rebuilt"
 	case min(m.Away, m.Unreached) < after:
 		return HoldDelay, fmt.Sprintf("it is rebuilt if it stays away for another %v", (after - min(m.Away, m.Unreached)).Round(time.Second))
 	}
@@ -262,7 +272,7 @@ func (h *Healer) answering(now time.Duration, spares []Spare) (free []Spare) {
 		if c.answer != nil && now-c.heardAt > claimLife*h.config.Period {
 			c.answer.Yours = false
 		}
-		if c.failure == nil && (c.answer == nil || c.answer.Holds == nil) {
+		if c.failure == nil && (c.answer == nil || c.answer.Holds == nil && c.answer.Unfit == "") {
 			free = append(free, s)
 		}
 	}
@@ -274,7 +284,7 @@ func (h *Healer) shortage(v *View, index int, free []Spare) (Hold, string) {
 	case len(free) > 0:
 		return "", ""
 	case sitesAreFull(v, &h.facts, index):
-		return HoldSites, "the sites that still work have all the replicas that they may, so it waits for its own"
+		return HoldSites, "the sites that still work have all the replicas that they may, so it waits for its own, or for a spare there"
 	}
 	return HoldNoSpare, "no spare that answers is free, and on a host and in a site that may take it"
 }

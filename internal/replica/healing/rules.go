@@ -47,19 +47,20 @@ func (v *View) margin() int {
 // A Hold is why a replica that is away is not being rebuilt.
 type Hold string
 
-// The holds. Only the last two need a person.
+// The holds. Only the last three need a person.
 const (
 	HoldDelay    Hold = "delay"
 	HoldTurn     Hold = "turn" // another replica goes first, or a spare has yet to answer
 	HoldPause    Hold = "pause"
 	HoldOperator Hold = "operator"
 	HoldSites    Hold = "sites" // every site that could take it is away, so the group is as well placed as it can be
+	HoldUnwell   Hold = "unwell"
 	HoldNetwork  Hold = "network"
 	HoldNoSpare  Hold = "no_spare"
 )
 
 // Holds lists them.
-var Holds = []Hold{HoldDelay, HoldTurn, HoldPause, HoldOperator, HoldSites, HoldNetwork, HoldNoSpare}
+var Holds = []Hold{HoldDelay, HoldTurn, HoldPause, HoldOperator, HoldSites, HoldUnwell, HoldNetwork, HoldNoSpare}
 
 // A Wait says why one replica is not being rebuilt.
 type Wait struct {
@@ -69,7 +70,9 @@ type Wait struct {
 }
 
 // NeedsAPerson reports whether the replica stays a hole until somebody acts.
-func (w Wait) NeedsAPerson() bool { return w.Hold == HoldNetwork || w.Hold == HoldNoSpare }
+func (w Wait) NeedsAPerson() bool {
+	return w.Hold == HoldUnwell || w.Hold == HoldNetwork || w.Hold == HoldNoSpare
+}
 
 // forbids returns what keeps a replica from being rebuilt however long it is away, and ends a rebuild that has begun.
 func forbids(v *View, f *Facts, index int) (Hold, string) {

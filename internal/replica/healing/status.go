@@ -23,6 +23,7 @@ type Rebuild struct {
 const (
 	Free        = "free"
 	Held        = "held"
+	Unfit       = "unfit"
 	Unreachable = "unreachable"
 	Unasked     = "unasked" // the primary is new, or the spare is
 )
@@ -33,7 +34,7 @@ type SpareStatus struct {
 	Host   string `json:"host"`
 	Site   string `json:"site,omitempty"`
 	State  string `json:"state"`
-	Detail string `json:"detail,omitempty"` // the replica for which it is held, or why it is unreachable
+	Detail string `json:"detail,omitempty"` // the replica for which it is held, or why it is unfit or unreachable
 }
 
 // Counts are the decisions that a process has logged as the primary.
@@ -94,6 +95,8 @@ func (c *contact) describe() (state, detail string) {
 		return Unreachable, c.failure.Error()
 	case c.answer.Holds != nil:
 		return Held, c.answer.Holds.Replica
+	case c.answer.Unfit != "":
+		return Unfit, c.answer.Unfit
 	}
 	return Free, ""
 }

@@ -46,7 +46,7 @@ func (s *server) acceptProbes(ctx context.Context) (stop func(), err error) {
 	var accepting sync.WaitGroup
 	accepting.Go(func() {
 		if s.options.WhileMoving != nil {
-			s.options.WhileMoving(ctx, listener, s.opening.describe)
+			s.options.WhileMoving(ctx, listener, func() (string, bool) { return s.opening.describe(), s.opening.spaceless.Load() > 0 })
 			return
 		}
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {

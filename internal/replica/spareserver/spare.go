@@ -31,6 +31,7 @@ type RunFunc func(ctx context.Context, replica config.Replica, options replicase
 
 // Run serves until ctx ends, or the spare's replica has to stop.
 func Run(ctx context.Context, dir string, log *slog.Logger, run RunFunc) error {
+	desk, age := new(healing.Desk), steady.NewStopwatch()
 	for ctx.Err() == nil {
 		folder, err := config.LoadSpare(dir)
 		if err != nil {
@@ -40,7 +41,7 @@ func Run(ctx context.Context, dir string, log *slog.Logger, run RunFunc) error {
 		if err != nil {
 			return err
 		}
-		s := &spare{folder: folder, log: log.With("node", folder.Credential.Name), age: steady.NewStopwatch()}
+		s := &spare{folder: folder, log: log.With("node", folder.Credential.Name), age: age, desk: desk}
 		phase, end := context.WithCancel(ctx)
 		s.endPhase = end
 		if replica == nil {
@@ -63,7 +64,7 @@ type spare struct {
 	endPhase context.CancelFunc
 
 	mu      sync.Mutex
-	desk    healing.Desk
+	desk    *healing.Desk // it outlasts the phase, as does age
 	held    *healing.Key
 	offered *config.SeatOffer // by the call that is being answered
 	// Either of these ends the phase.
@@ -84,7 +85,7 @@ func (s *spare) wait(ctx context.Context) error {
 	}
 	s.log.Info("waiting as a spare", "peer_address", peers.Addr().String())
 	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return s.answerPrimaries(ctx, peers, func() string { return "" }) })
+	tasks.Go(func() error { return s.answerPrimaries(ctx, peers, func() (string, bool) { return "", false }) })
 	tasks.Go(func() error {
 		return s.answer(ctx, operators, pki.RoleAdmin, admin.PathCertificate, handle(func(_ pki.Identity, r config.Renewal) (struct{}, error) {
 			return struct{}{}, r.GiveTo(own)
@@ -106,7 +107,7 @@ func (s *spare) serve(ctx context.Context, replica config.Replica, run RunFunc) 
 		Replica: replica.Credential.Name, Group: replica.Group().Index, History: replica.History().String(),
 		Lineup: replica.Credential.Lineup, Since: replica.Residence().Since,
 	}
-	err := run(ctx, replica, replicaserver.Options{WhileMoving: func(ctx context.Context, peers net.Listener, doing func() string) {
+	err := run(ctx, replica, replicaserver.Options{WhileMoving: func(ctx context.Context, peers net.Listener, doing func() (string, bool)) {
 		_ = s.answerPrimaries(ctx, peers, doing) // the replica closes the listener
 	}})
 	s.mu.Lock()
@@ -118,7 +119,7 @@ func (s *spare) serve(ctx context.Context, replica config.Replica, run RunFunc) 
 	return s.folder.Vacate()
 }
 
-func (s *spare) answerPrimaries(ctx context.Context, peers net.Listener, doing func() string) error {
+func (s *spare) answerPrimaries(ctx context.Context, peers net.Listener, doing func() (what string, full bool)) error {
 	return s.answer(ctx, peers, pki.RoleReplica, admin.PathSpare, handle(func(from pki.Identity, call admin.SpareCall) (healing.Answer, error) {
 		if own := s.folder.Credential.Name; call.Spare != own {
 			return healing.Answer{}, fmt.Errorf("%s answers there", own)
@@ -128,8 +129,12 @@ func (s *spare) answerPrimaries(ctx context.Context, peers net.Listener, doing f
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.offered = call.Replica
+		what, full := doing()
+		if full {
+			s.desk.Fail(s.age.Elapsed(), "its file system was full")
+		}
 		a, err := s.desk.Answer(s.age.Elapsed(), call.Call, s)
-		a.Doing = doing()
+		a.Doing = what
 		return a, err
 	}))
 }
