@@ -27,6 +27,20 @@ The price: a party without a book cannot check a claim. So a stolen spare can do
 | The old machine returns as a spare | A person erases it. We delete no data that may be a last copy. |
 | The copy uses the allowance for background work, with a cap for each site | That allowance aims at 30 ms of added delay, which is too much here. The rate follows the log's own instead, with no cap for a site. |
 
+## Figures
+
+Real processes on an idle machine of 32 cores, three runs each. All share its disk, and links are ideal.
+
+| case | aim | measured |
+|---|---|---|
+| An idle group with a log of 2.9 GiB: from the seat until the spare is in step | 200 MB/s | 13.0, 14.4 and 13.8 s, or 218 to 242 MB/s |
+| 150,000 writes/s, with two of five lost: the median second's p99 while the first is rebuilt | within 25% of 20 ms, as it was just before | 23, 20 and 23 ms |
+| The worst second's p99 | | 25, 23 and 27 ms |
+| That rebuild, of a log that had been written for 33 s | | 27, 25 and 30 s |
+
+The first is `up --spares 1`, with 48,000 records of 64 KiB. The others are the drill `healing` with `--ideal-links`, for 62 s and without its consumer, so that the log is kept. Every audit passed. The p99's steps are about 12% apart.
+So under full load a rebuild takes nearly as long as the log took to write. A group that keeps hours of such a log is short for hours.
+
 ## What testing found
 
 The simulator, under `-focus healing`:
