@@ -61,11 +61,12 @@ An independent test, by a model, lost no record, under power cuts at each step a
 - A spare with a full file system kept its seat for good, or was chosen again and again.
 - An offline rotation named the dead machine's certificate.
 
-A review by a model found that a seat which is dated ahead shuts out an operator's replacement. Certificates now follow a seat that is up to a minute ahead, and no seat is made soon after a larger jump.
+A review by a model found that a seat which is dated ahead shuts out an operator's replacement. Certificates now follow a seat that is up to a minute ahead, and the commands refuse if it is further.
+We tried making no seat soon after the date had jumped ahead. The simulator's oracle rejected that in 10 of 1,581 seeds: a correction of slow clocks is such a jump too. Dating the seat without the jump might leave the old machine unrevoked.
 
 ## Limits
 
-- If the date is ahead and the primary has not seen it jump, or for over a day, operators cannot replace, move or renew that replica until the seat's date. Healing still can.
+- If the cluster's date was ahead during a rebuild, operators cannot replace, move or renew that replica until the seat's date. Healing still can.
 - A replica that is heard is never rebuilt, even if its disk hangs or only a clone is heard. Nor is one that returns after all its peers were rebuilt, and so trusts none. The test found these, and `status` now asks a person to stop it.
 - A spare whose disk budget is below the log's size gets a seat all the same.
 - A spare that answers but never catches up keeps its rebuild until `heal remove`.

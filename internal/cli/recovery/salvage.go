@@ -85,9 +85,7 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 		if !folders.Readdressed(op.Cluster) {
 			survivor.Listeners = folders.Listeners(op.Cluster, running)
 		}
-		for _, place := range survivor.FollowSeats(&op.Cluster) {
-			op.Warn(fmt.Errorf("%s has been rebuilt on a spare, and its host is now %s", op.Cluster.ReplicaName(place), config.Host(op.Cluster.Replicas[place].Peer)))
-		}
+		followSeats(op, survivor)
 		witnesses := witnessesOf(op, op.Cluster, survivor) // they have time limits of their own, and a salvage often outlasts --timeout
 		survivor.Seen, survivor.Leave = max(survivor.Seen, witnesses.read(cmd.Context())[op.Client.Group.Index]), witnesses.leaver(cmd.Context())
 		if op.SeveralGroups() {
@@ -140,6 +138,12 @@ func addRevocationsFlags(cmd *cobra.Command) *salvage.Replacement {
 	cmd.Flags().StringVar(&r.File, "revoked", "", "the newest sound revoked.bin of any replica or edge, as a `file`, if another is damaged")
 	cmd.Flags().BoolVar(&r.None, "without-damaged-revocations", false, "go on although a revoked.bin is damaged and no sound one is left; a revoked credential may then work again")
 	return r
+}
+
+func followSeats(op *cli.Operator, survivor salvage.Survivor) {
+	for _, place := range survivor.FollowSeats(&op.Cluster) {
+		op.Warn(fmt.Errorf("%s has been rebuilt on a spare, and its host is now %s", op.Cluster.ReplicaName(place), config.Host(op.Cluster.Replicas[place].Peer)))
+	}
 }
 
 func salvageGroup(ctx context.Context, op *cli.Operator, survivor salvage.Survivor) error {

@@ -155,12 +155,13 @@ func (w *World) play(seed uint64, with features) Result {
 			w.addOtherGroups()
 			w.addCrew(pick(r, 0, 2)).work()
 		}
-		if seed%11 == 4 && !moved && !with.healing && !w.resizes {
+		settled := !moved && !with.healing && !w.resizes // every replica stays on its machine
+		if seed%11 == 4 && settled {
 			w.self.after(w.upTo(w.plan.Length), w.moveDisks)
 		}
 		if with.readErrors && w.resizes {
 			w.failNewcomersReadsOften()
-		} else if with.readErrors && !moved && !with.healing {
+		} else if with.readErrors && settled {
 			w.failReadsOften()
 		}
 		if seed%13 == 6 {

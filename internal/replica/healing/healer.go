@@ -253,8 +253,6 @@ func (h *Healer) holdOf(v *View, index int) (Hold, string) {
 	switch hold, why := forbids(v, &h.facts, index); {
 	case hold != "":
 		return hold, why
-	case v.DateInDoubt:
-		return HoldDelay, "the cluster's date has jumped ahead, so it waits as long for a correction, or a day"
 	case h.fresh[index].awaited:
 		return HoldDelay, "its new machine has yet to be heard"
 	case m.Away >= min(after, patience*h.config.Period) && m.Unreached < claimLife*h.config.Period:

@@ -2,7 +2,6 @@ package healing
 
 import (
 	"encoding/json"
-	"time"
 
 	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -31,8 +30,6 @@ func (l NodeLog) Directory() directory.Directory {
 func (l NodeLog) View() View {
 	status := l.Node.Status()
 	v := View{Self: l.Index, Leads: status.IsPrimary && l.Node.Format().Has(rule.Spares), Date: l.Node.Date(), Changing: l.Node.Lineups().Next.Number != 0}
-	date := l.Node.DateStatus()
-	v.DateInDoubt = date.Step > broker.RevocationLead && date.Ago < min(date.Step, 24*time.Hour)
 	for i, peer := range status.Peers {
 		m := l.Locate(i)
 		m.Present = i == l.Index || peer.Live && peer.Member && !status.Excused.Has(i)

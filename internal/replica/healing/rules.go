@@ -14,8 +14,6 @@ type View struct {
 	Self    int
 	Date    time.Time
 	Members []Member
-	// DateInDoubt says that the date has lately jumped ahead. If that is a mistake, a seat with that date would shut out operators' replacements until the true date had reached it.
-	DateInDoubt bool
 	// Changing says that an operator is resizing or splitting the group.
 	Changing bool
 }
