@@ -100,6 +100,19 @@ func runWith(seed uint64, trace io.Writer, with features) Result {
 	return newWorld(r, drawPlan(r), trace).play(seed, with)
 }
 
+// troubleDisks moves disks only if every replica stays on its machine.
+func (w *World) troubleDisks(seed uint64, with features) {
+	settled := !with.moved && !with.healing && !w.resizes
+	if seed%11 == 4 && settled {
+		w.self.after(w.upTo(w.plan.Length), w.moveDisks)
+	}
+	if with.readErrors && w.resizes {
+		w.failNewcomersReadsOften()
+	} else if with.readErrors && settled {
+		w.failReadsOften()
+	}
+}
+
 // play runs the world's plan to its end.
 func (w *World) play(seed uint64, with features) Result {
 	r := w.rand
@@ -155,15 +168,7 @@ func (w *World) play(seed uint64, with features) Result {
 			w.addOtherGroups()
 			w.addCrew(pick(r, 0, 2)).work()
 		}
-		settled := !moved && !with.healing && !w.resizes // every replica stays on its machine
-		if seed%11 == 4 && settled {
-			w.self.after(w.upTo(w.plan.Length), w.moveDisks)
-		}
-		if with.readErrors && w.resizes {
-			w.failNewcomersReadsOften()
-		} else if with.readErrors && settled {
-			w.failReadsOften()
-		}
+		w.troubleDisks(seed, with)
 		if seed%13 == 6 {
 			w.self.after(w.upTo(w.plan.Length), w.lendCredential)
 		}
