@@ -3,7 +3,6 @@ package datagramdoor
 import (
 	"context"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,25 +42,17 @@ func (d *Door) read(ctx context.Context) {
 	}
 	var team *team
 	for ctx.Err() == nil {
-		if behind := alone.turn(-1); behind < d.tolerance()*overworked || runtime.GOMAXPROCS(0) == 1 {
+		if behind := alone.turn(-1); behind < overworked || runtime.GOMAXPROCS(0) == 1 {
 			continue
 		}
 		if team == nil {
 			team = d.newTeam()
 		}
-		for worked := shift; worked >= d.tolerance()*lightShift && runtime.GOMAXPROCS(0) > 1 && ctx.Err() == nil; {
+		for worked := shift; worked >= lightShift && runtime.GOMAXPROCS(0) > 1 && ctx.Err() == nil; {
 			worked = team.work(ctx)
 		}
 		alone.behind = 0
 	}
-}
-
-// tolerance multiplies the limits of the lone reader. Patient writes lose little by its backlog, and a team costs a tenth of the edge's time.
-func (d *Door) tolerance() time.Duration {
-	if slices.ContainsFunc(d.counters(), func(c *counter) bool { return c.patience.Load() == 0 }) {
-		return 1
-	}
-	return 3
 }
 
 // A team is a reader for each socket.
