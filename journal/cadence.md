@@ -30,3 +30,23 @@ No promise depends on any of this. It begins with format 7, so a cluster that ho
 ## Measured
 
 `TestBusyEdgesComeTogetherAndTheirWritesWaitOnce` has five real uplinks and a real primary, on a simulated clock. Without turns it shows 222 entries and 333 batches a second, and median waits of up to 4.05 ms. With them it has under 160 of each, and under 3.8 ms.
+
+These are single runs on an idle machine of 32 cores, with logs in memory. The two builds differed only in whether edges took turns.
+
+    TMPDIR=/dev/shm GOMAXPROCS=8 bin/swarm -harrowgate $PWD/bin/harrowgate -meters -gateways 2000000 -edges 6 -workers 6 -rate 200000 -warmup 2s -length 6s
+
+| | servers' µs a write | the primary, % of a core | p50; p99, ms |
+|---|---|---|---|
+| 200,000 writes/s, without turns | 38.2 | 114 | 9.8; 18.3 |
+| with them, just before | 34.3 | 83 | 11.4; 20.8 |
+| 20,000 writes/s from 200,000 meters at three edges, without | 67.7 | 32 | 5.5; 9.9 |
+| with them | 62.6 | 30 | 5.8; 9.9 |
+
+So turns save about a tenth. Two later runs with them took 40.0 and 37.4 µs, so one pair is thin evidence. But on a busy machine they won four pairs of five, by 8 to 15%, and lost one by 1%.
+
+**A wrong guess:** that the wait would not rise. It holds at 20,000 writes a second. At 200,000 the median rose by 1.6 ms, probably because each stage takes a larger entry whole before the next can begin. `rare` had a p99 of 121 ms, where it had 121 to 123 before.
+
+## Beside it
+
+An edge's groups share its door, which goes by the least patient. A group that had had no write, or only a lone one, counted as in a hurry for ever. A group for commands is often such a one, and kept the door from resting over 1 ms.
+Its patience now lapses 50 ms after its last write. That was found by reading, and was not timed.

@@ -46,6 +46,7 @@ Pings share those links, so one that has dozed through a whole tick stays awake 
 
 One processor saves a fifth, but the p99 rises by two thirds, probably because an acknowledgement waits behind a merge of the index or a collection. Two were no better than three at the higher rate.
 **So a replica uses three while those keep up,** by the edges' `procs.Follow`. In three alternating runs, five replicas took 23.0, 22.7 and 23.7 µs a write with that, and 23.6, 24.1 and 25.5 without. The p99s were 17 to 19 ms either way.
+A lightly loaded backup [now uses one](where-the-drill-goes.md#attempts).
 
 ## The monitoring thread
 

@@ -40,6 +40,13 @@ One run each, on an idle machine of 32 cores. Processor time is counted in steps
 
 The last was reverted. It makes the backups' beats arrive together, but only where they are as close as on one machine, and it lengthens their silence when the primary fails.
 
+Against 0.6.0, in turn, with the same command. **The aim is met, by the backups only narrowly.** These clusters had two edges and no reader.
+
+| % of a core | primary | backup | edge |
+|---|---|---|---|
+| 0.6.0 | 6.75, 7.00, 6.75 | 5.31, 5.88, 5.56 | 3.62, 4.00, 3.75 |
+| with all of this | 1.75, 1.75, 1.75 | 1.94, 1.81, 1.88 | 1.25, 0.88, 1.12 |
+
 ## What failed
 
 - **Beats 40 ms apart, whenever an event came.** Most then left with a peer's beat and not with the tick, so the code for sending ran cold twice as often.
