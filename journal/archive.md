@@ -47,11 +47,11 @@ The price: a replica's disk and read access to the store open the archive. Older
 
 **The primary proves, and a majority vouches.** If every replica read each volume back, the store would be read five times. But a folder that only one machine has would pass a proof by the primary alone. So each replica reads the head, and names it in its beats.
 
-**Keeping comes first.** A few stray records are copied to the log's end, as without an archive, which costs no request. That begins at a third of the budget. Volumes are proved when the keeper is blocked, or at three eighths. A keeper that must read the archive and is blocked waits a minute, and not a second.
+**Keeping comes first.** A few stray records are copied to the log's end, as without an archive, which costs no request. That begins at a third of the budget. Volumes are proved when the keeper is blocked, or at three eighths. A stretch that is mostly unread is not copied, since the copies would be archived too. A keeper that must read the archive and is blocked waits a minute, and not a second.
 
 **The local floor waits for the sweep of topics.** The ledger then knows each prefix's oldest and newest archived record, so two million idle listeners pass the archive without a request. The sweep's own bound would not do, since `--keep-at-least` holds it back.
 
-**The cache has three shares.** With one list, reading ahead evicted the pages that a parked read had gathered, and it never finished. The simulator found that in eight seeds.
+**The cache has three shares, and a parked read holds its parts.** With one list, reading ahead evicted the pages that a parked read had gathered, and it never finished. Shares alone [did not end that](bugs/archived-reads-that-never-ended.md).
 
 **Damage takes two witnesses, both current.** One replica's word may rest on one bad read, or on a floor that has since risen. A gateway is never told, since it has nobody to tell: it waits.
 
@@ -97,32 +97,44 @@ Four of 3,130 seeds failed at `3ebbda38`, with `-focus archive,THEME -replay SEE
 | `kafka` 4035 | Checkpoints with 91 tiny volumes filled the disk. | The model's volumes grow with their number. |
 | `salvage` 4034 | The model offered volumes every 40 ms, without waiting for the last. Offers took two of three entries in a pipeline of 1,024 bytes, and an edge got one request through in each 1.5 s. The lease and the loss, which were suspected, played no part. | The model waits for its offers, as the real process does. |
 
+## Reading fast
+
+A consumer that returned fetched 2.9 bytes for each one stored, in one run on a machine that others disturbed. An earlier figure of 1.4 had counted the log's bytes, of which the store keeps about four fifths. A log of every pass showed three causes.
+
+| cause | change |
+|---|---|
+| A replica guesses its next stripes from the distance between recent ones. The first read of each of a consumer's stretches went to any replica, which then took the distance for 1, and fetched its peers' stripes too. | An edge sends all wide reads of the archive to the stripe's backup, and cuts them at its end. |
+| The keeper filled its room with a stretch that was wholly unread. Those copies have no index, and were fetched one by one, at 5 MB/s. One meter's reader fetched 3.5 MB for each record. | Such a stretch is not copied, and kept records are read ahead. |
+| A volume's index was asked only when a pass reached it, which took three requests in turn. | It is asked while reading ahead. |
+
+They were measured only together. Sending narrow readers by stripe too was a mistake: they left the replica that had fetched ahead for them.
+
 ## Measurements
 
-`bench/swarm -archive URL -disk-budget SIZE` writes with no reader, and then audits every record through the archive.
+On an idle machine of 32 cores, with SeaweedFS and all disks in memory. Ten minutes were shortened to 35 s, in which about 1.2 GiB reach the store. Narrow readers still went by stripe.
 
-| what | result |
-|---|---|
-| Three replicas of 96 MiB, 15,000 writes/s for 33 s, SeaweedFS with 30 ms added, on a machine with a load of 190 | The audit of 494,998 writes was exact. Replicas fetched 189 MiB for 134 MiB of archived log, in 282 requests. Its times mean nothing. |
-| A drill of 600 gateways for 60 s on five replicas of 64 MiB. Its consumer starts at 48 s, replicas are killed seven times, and SeaweedFS hangs or refuses for 6 s in each 18. | The audit of 70,942 records passed, and 87 MiB had moved by 44 s. A script played the faults beside `drill --dir`. It ran once. |
-| Thirty days at 200,000 writes/s, as a made-up list | 7,543 volumes take 1.24 MB of state. |
+    go run ./bench/swarm -harrowgate "$PWD/bin/harrowgate" -meters -gateways 1000000 -edges 4 -workers 4 -rate 200000 \
+        -disk-budget 2GiB -archive s3 -store-delay 30ms -away 35s -length 47s
 
-No target of speed has been measured: the idle machine had no S3 server.
+| what | target | result | |
+|---|---|---|---|
+| The consumer is away | no write waits; an exact audit | 11,000,000 writes, none repeated, in both runs | met |
+| Writes' p99 meanwhile | within 10 ms of a run with the consumer | 44 and 39 ms, against 25 in one run of 20 s | missed |
+| The consumer returns | 2,000,000 records/s | 1,510,000, 1,590,000 and 1,420,000 | missed |
+| Writes' p99 meanwhile | up by under 50 ms | up by 182 and 83 ms | missed |
+| Bytes fetched for each one stored | 1.2 | 1.33, 1.19 and 1.16, with what was read ahead beyond | met in two of three |
+| One meter's record | 0.5 MB | 0.43 and 0.60 MB | met in one of two |
+| `-returning 10000` | all in 10 s | 8.8 s, and half in 5.1 s, once | met |
+| Thirty days of volumes, as a made-up list | 2 MB of state | 7,543 take 1.24 MB | met |
+
+The run with returning gateways ended before its audit: an edge dropped a write, which the swarm then took for an error. No profile of the return has been taken, so what limits it is not known. It lasts only 3 to 5 s, so its start weighs much.
 
 ## What remains
 
-In order. Nothing here is begun.
-
-1. **An independent check.** The only independent test, by a model, was short. One process test takes every kind of reader through the archive, but only `consume` also through a split and a restore.
-2. **That drill as a scenario,** so that CI runs it. Scenarios have no key for an archive or its faults.
-3. **The targets that are not measured above:** other ways out at 60% of their rate; 10,000 returning gateways in 10 s; a store that hangs for 60 s under load; thirty days of volumes.
-4. **Turns in the cache's queue.** Requests go in order of arrival, so a wide reader can delay gateways, and one store that hangs can use all 64 requests.
-5. **Giving a lost volume up.** The keeper cannot read past it, so stray records in it hold the floor until `--max-age` passes them.
-6. **A store that moves.** Each volume has its store's URL, and no command rewrites that.
-7. **Holds** are never narrowed, and no command stores one again after a failure. The hidden `backup hold` does the work.
-8. **Far verdicts.** A row names the entry that carries its verdicts, yet a pass reads all entries up to that one. If those outgrow the cache, the read never ends.
-9. **Discards** are remembered for only the last 1,024, which may be too few for a month of log.
-10. **Kafka** clients wait at damage, and get no error.
-11. **A salvage across a hole,** by keeping the archive and copying only what lies between it and the hole.
-12. **`--max-size` beside a store that is down.** The limit waits for the store only until writes are refused. Commands whose stretch is still unreadable are then dropped with the rest.
-13. **The real backup process in the simulator.** A model plays it, with the product's volumes and rule of pruning. The real one has the seeded tests of `internal/backup`.
+1. **The missed targets,** beginning with a profile of the return. A store that hangs for 60 s has not been timed on an idle machine, nor a first answer with thirty days of volumes.
+2. **Giving a lost volume up.** A reader can pass it by the cursor in its error. But the keeper cannot, so stray records in it hold the floor until `--max-age` passes them. Releasing just their topics needs the volume's index, which may be lost too.
+3. **A listing is content with any volume of the same entries.** If the one that replicas read is lost, only a reader finds that out. `archive switch` then takes the other.
+4. **Holds** are never narrowed, and no command stores one again after a failure. The hidden `backup hold` does the work.
+5. **Discards.** At most 1,024 are remembered until the floor passes them, which may take a month. One more is refused with that reason, so no answer is wrong. A higher limit needs an index, since each read goes through the list.
+6. **A salvage across a hole,** by keeping the archive and copying only what lies between it and the hole.
+7. **The real backup process in the simulator.** A model plays it, with the product's volumes and rule of pruning. The real one has the seeded tests of `internal/backup`.

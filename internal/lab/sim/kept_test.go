@@ -155,7 +155,7 @@ func TestASizeLimitSparesAnArchivedRecordWhileTheStoreIsDownAndTheDisksAreFull(t
 		w.fillArchive(archiveBudget)
 		w.plan.Pieced = 0
 		command := w.stored("b/1")
-		w.fillArchive(4 * archiveBudget)
+		w.fillArchive(2 * archiveBudget)
 		a.store.downUntil = w.now + time.Hour
 		w.await(5*time.Minute, func() string {
 			if w.primary().node.Status().Refusing {
@@ -165,7 +165,7 @@ func TestASizeLimitSparesAnArchivedRecordWhileTheStoreIsDownAndTheDisksAreFull(t
 			}
 			return "the disks have room"
 		})
-		w.commit(broker.AppendConfigure(nil, broker.Limits{MaxBytes: 2 * archiveBudget}, broker.FieldMaxBytes))
+		w.commit(broker.AppendConfigure(nil, broker.Limits{MaxBytes: 3 * archiveBudget / 2}, broker.FieldMaxBytes))
 		refusing := 0
 		for range 250 {
 			if w.runFor(100 * ms); w.primary().node.Status().Refusing {
