@@ -175,7 +175,7 @@ func (c *mqttClient) take(p *mqttclient.Packet) {
 	c.link.send(c.Ack(nil, mqtt.PubAck, p.ID))
 }
 
-// finishMQTT requires that the subscriber gets every record that it is owed, without standing still, and then ends the clients.
+// finishMQTT requires that the subscriber gets every record that it is owed, without standing still, and then ends the clients but the members.
 // It has two round trips for each record where other readers have one, since its edge checks the session before it sends an answer on.
 func (w *World) finishMQTT() {
 	w.finishWills()
@@ -207,8 +207,14 @@ func (w *World) finishMQTT() {
 		return ""
 	})
 	w.mqttFinished = true
+	w.closeMQTT(func(c *mqttClient) bool { return c.latest == nil }) // members' positions may still be on their way, and hold a small disk
+}
+
+func (w *World) closeMQTT(which func(*mqttClient) bool) {
 	for _, c := range w.mqtt {
-		c.closed()
+		if which(c) {
+			c.closed()
+		}
 	}
 }
 

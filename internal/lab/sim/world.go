@@ -353,6 +353,7 @@ func (w *World) finishGroup() {
 	w.finishReading()
 	w.finishListening()
 	w.controlRoom.finish()
+	w.closeMQTT(func(c *mqttClient) bool { return c.latest != nil })
 	w.kafka.finish()
 	for _, m := range w.machines {
 		w.auditReplica(m)
