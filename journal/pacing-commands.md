@@ -123,3 +123,22 @@ Unlike the prototype, fresh replies go straight to the interface, and one that i
 An independent test, by a model, had found such listeners deaf for over 40 s in two upgrades from 0.6.0. Its scripts were not kept. We upgraded a cluster under 90 listeners of today's client, which got a command every 0.3 s, every 2.3 s or only at the end.
 With the edges stopped in turn none was deaf, in four runs that included a roll-back, and the longest wait was 0.74 s. With the edges killed in turn, 68 were: 0.6.0 keeps no file of its listeners, so nobody can recall them.
 That would explain the report, but is not shown to be its cause. The steps of the upgrade now say so.
+
+## Where it stands
+
+`bench/commands/run.sh` on an idle machine of 32 cores, in turn. These builds still brought every fleet command.
+
+| | 99% have it, s | heard after the commit, p99, s | other writes' p99 in the worse group, ms | an urgent command, p99, ms |
+|---|---|---|---|---|
+| `4cdfc409`, by `Collect` | 11.1, 9.7 | 2.4, 2.1 | 99, 104 | 339, 330 |
+| with the changes for sites | 9.0, 9.0 | 1.6, 1.8 | 84, 135 | 306, 298 |
+| `4cdfc409`, short | 8.2 | 1.8 | 58 | 186 |
+| with those changes | 7.0 | 1.6 | 39 | 258 |
+| target | 10; 5 if short | 2 | 50 | 250 |
+
+| miss | what stands in the way |
+|---|---|
+| The short exchange's 5 s | The edges took 77 s of their 12 cores, or 154 µs a command with their other work. That alone is 6.4 s. System calls are 22 to 30% of it, and collecting garbage about 12%. |
+| Fleet commands on thirty machines | The primary's apply lane was 82 to 94% busy at about 110,000 commands a second, on a host that withheld a fifth of its time. Edges got unequal shares of it, so some had 3 to 5 s of wake-ups waiting. |
+| The lane's 4 µs | Its profile is flat: confirming is half, and the largest single part is waiting for memory. Hashing names again is 8%. |
+| An edge without listeners puts no sender off | It has no feed and no queue, so it would have to be told of the others'. That is a new frame between replicas and edges, and was not built. The wake-ups are still paced. |
