@@ -153,7 +153,7 @@ func (s *stream) finishLine(input io.Reader, buf []byte, line openLine, at time.
 		case silent:
 			continue
 		case line.size > maxRawLine:
-			size = timedReadSize
+			size = len(buf)
 		}
 		n, err := input.Read(buf[:size])
 		if rest = append(rest, buf[:n]...); err != nil {

@@ -114,3 +114,24 @@ func TestWhatWasTakenFromAPipeAsASignalCameIsStillGiven(t *testing.T) {
 		t.Errorf("the stream gave %q, and ended with %v", got, err)
 	}
 }
+
+// countedReads counts the reads of an input.
+type countedReads struct {
+	io.Reader
+	reads int
+}
+
+func (c *countedReads) Read(b []byte) (int, error) {
+	c.reads++
+	return c.Reader.Read(b)
+}
+
+// Each read of a pipe may wait for its writer to run, and finishTime bounds them all.
+func TestALineThatIsTooLongIsPassedInWholePipefuls(t *testing.T) {
+	const pipefuls = 64
+	input := &countedReads{Reader: strings.NewReader(strings.Repeat("x", pipefuls*readSize-1) + "\n")}
+	s := &stream{chunks: make(chan chunk, 2*pipefuls*readSize/aheadBytes)}
+	if ended := s.finishLine(input, make([]byte, readSize), openLine{size: maxRawLine + 1, sawLF: true}, time.Now()); !ended || input.reads > pipefuls {
+		t.Errorf("it took %d reads, and reached the line's end: %v", input.reads, ended)
+	}
+}
