@@ -124,7 +124,9 @@ func (s *objectStore) read(host int, r coldlog.Request) ([]byte, error) {
 		return nil, blocks.ErrMissing
 	case w.now < s.badReadsUntil && w.chance(0.3):
 		s.misledAt = w.now
-		return s.spoil(rangeOf(object, r)), nil
+		if wrong := s.spoil(rangeOf(object, r)); !bytes.Equal(wrong, rangeOf(object, r)) { // it may have copied the object onto itself
+			return wrong, nil
+		}
 	}
 	s.readers[r.Name] |= 1 << host
 	return rangeOf(object, r), nil
