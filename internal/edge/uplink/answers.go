@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/try"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -50,6 +51,7 @@ func (u *Uplink) answered(now time.Duration, m *wire.Answers) error {
 		return nil // answered by an earlier primary
 	}
 	b := u.batches.numbered[i]
+	try.E('A', m.ID, 0, 0)
 	if err := u.decodeAnswers(m.Frames, len(b.items)); err != nil {
 		return err
 	}
