@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"corvale.example/harrowgate/internal/base/descriptor"
-	"corvale.example/harrowgate/internal/base/try"
 	"corvale.example/harrowgate/internal/proto/seal"
 )
 
@@ -25,7 +24,7 @@ type pollSet struct {
 
 // One goroutine serves a set, at about 10 µs a datagram, so a process has one for every
 // processorsPerSet processors.
-var processorsPerSet, xYield = try.N("PPS", 4), try.N("YIELD", 0)
+const processorsPerSet = 4
 
 var (
 	pollSets = make([]pollSet, max(1, runtime.GOMAXPROCS(0)/processorsPerSet))
@@ -69,12 +68,7 @@ func (s *polledSocket) watch(prompt bool) error {
 		s.set.poller = poller
 	}
 	if prompt { // it is reported again if more than one datagram has come
-		return s.set.poller.Watch(s.Socket, unix.EPOLLIN, func() {
-			s.receiveOne()
-			if xYield > 0 {
-				runtime.Gosched()
-			}
-		})
+		return s.set.poller.Watch(s.Socket, unix.EPOLLIN, func() { s.receiveOne() })
 	}
 	return s.set.poller.Watch(s.Socket, unix.EPOLLIN|unix.EPOLLET, func() {
 		go func() {

@@ -82,9 +82,6 @@ func measure(p peer, c *cluster, w workload, profiles string) (rec record, err e
 
 	happened := make(chan error, 1)
 	time.AfterFunc(startUp+eventAt, func() { happened <- happen() })
-	if os.Getenv("SAYGO") != "" {
-		log.Print("GO")
-	}
 	defer profile(profiles, leader, w.Window)()
 	serverCPU, clientCPU := c.cpuSeconds(), cpuSeconds(os.Getpid())
 	if rec.result, err = load(); err != nil {

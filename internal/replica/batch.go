@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 
-	"corvale.example/harrowgate/internal/base/try"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/fetches"
@@ -121,7 +120,6 @@ func (n *Node) Receive(from *Edge, r *Request) error {
 
 // log sends a batch, or the logged part of a division, on its way into the log.
 func (n *Node) log(from *Edge, b *wire.Batch, survey wire.Survey, d *division) {
-	try.E('R', b.ID, 0, 0)
 	s := sender{edge: from, id: b.ID, division: d, batch: n.enter(from, b), numbers: survey.Numbers, deadlines: survey.Deadlines, patience: b.Patience}
 	if d == nil {
 		s.copiedTo = from.copiedTo(b)

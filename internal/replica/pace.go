@@ -3,7 +3,6 @@ package replica
 import (
 	"time"
 
-	"corvale.example/harrowgate/internal/base/try"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/grant"
 )
@@ -11,9 +10,7 @@ import (
 // An entry takes no further batch beyond fullBytes. Each stage of the pipeline takes an entry whole, so only
 // many small ones keep all the stages busy. Batches have patience only while the pipeline has time to spare.
 // An entry may always hold what arrives within the edges' pace, or a group would spend most on packets just when it is busiest.
-const fullPatientBytes = 512 << 10
-
-var fullBytes, xFlight = try.N("FULL", 96) << 10, try.N("INFL", 0)
+const fullBytes, fullPatientBytes = 96 << 10, 512 << 10
 
 // hasRoom reports whether a proposal takes a sender's commands.
 func (p *proposal) hasRoom(s *sender, paceBytes, entryBytes int) bool {
@@ -78,5 +75,3 @@ func (n *Node) TickPeriod() time.Duration {
 	}
 	return 2 * TickInterval
 }
-
-var xBeat = try.N("BEAT", 0)

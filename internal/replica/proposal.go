@@ -3,7 +3,6 @@ package replica
 import (
 	"time"
 
-	"corvale.example/harrowgate/internal/base/try"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/grant"
@@ -73,7 +72,6 @@ func (n *Node) deliver(p *proposal) {
 	}
 	for i, s := range p.senders {
 		n.summon(p.parts[i].Summoned)
-		try.E('D', s.id, 0, 0)
 		switch {
 		case s.edge != nil:
 			n.answer(s.edge, s.division.join(true, wire.End(p.parts[i].Answers, 0)))

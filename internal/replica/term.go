@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"corvale.example/harrowgate/internal/base/try"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/budget"
@@ -191,9 +190,6 @@ func (n *Node) seal(p *proposal, now time.Duration) {
 	}
 	t.unapplied = p
 	n.counts.Entries++
-	for _, s := range p.senders {
-		try.E('P', s.id, uint64(n.vsr.Head().Op+1), 0)
-	}
 	n.vsr.Propose(bytes.Clone(buf), p.numbers, p)
 	t.first = cmp.Or(t.first, n.vsr.Head().Op)
 }

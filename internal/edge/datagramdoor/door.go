@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/steady"
-	"corvale.example/harrowgate/internal/base/try"
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/datagrams"
 	"corvale.example/harrowgate/internal/edge/hub"
@@ -155,11 +154,6 @@ func (c *counter) HandOver() (send func()) {
 	return func() {
 		count, smooth := p.Len(), d.outflow.smooth.Load()
 		switch {
-		case xSend > 0 && count <= xSend:
-			for from := 0; from < count; from += batchSize {
-				c.send(p, from, min(count, from+batchSize))
-			}
-			d.parcels.Put(p)
 		case smooth:
 			c.sendInBatches(p, d.outflow.add)
 		case count <= batchSize && time.Duration(count)*replyTime <= time.Duration(c.leeway.Load()):
@@ -176,8 +170,8 @@ func (c *counter) HandOver() (send func()) {
 // sendInBatches gives start the work of sending each batch of a parcel, which is recycled after the last.
 func (c *counter) sendInBatches(p *datagrams.Parcel, start func(replies int, send func())) {
 	var sent atomic.Int64
-	for from, count := 0, p.Len(); from < count; from += xSB {
-		to := min(from+xSB, count)
+	for from, count := 0, p.Len(); from < count; from += batchSize {
+		to := min(from+batchSize, count)
 		start(to-from, func() {
 			c.send(p, from, to)
 			if sent.Add(int64(to-from)) == int64(count) {
@@ -243,6 +237,3 @@ func (d *Door) transmit(letters []datagrams.Letter) int {
 	}
 	return done
 }
-
-var xSend = try.N("SEND", 0)
-var xSB = try.N("SB", batchSize)

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"corvale.example/harrowgate/internal/base/steady"
-	"corvale.example/harrowgate/internal/base/try"
 	"corvale.example/harrowgate/internal/edge/hub"
 )
 
@@ -43,16 +42,11 @@ func (d *Door) read(ctx context.Context) {
 	}
 	var team *team
 	for ctx.Err() == nil {
-		if behind := alone.turn(-1); behind < overworked || xQuiet == 2 || runtime.GOMAXPROCS(0) == 1 {
+		if behind := alone.turn(-1); behind < overworked || runtime.GOMAXPROCS(0) == 1 {
 			continue
 		}
 		if team == nil {
 			team = d.newTeam()
-			if xQuiet == 1 {
-				for _, r := range team.readers {
-					r.waiter, _, _ = newQuietWaiter(ctx, r.sockets)
-				}
-			}
 		}
 		for worked := shift; worked >= lightShift && runtime.GOMAXPROCS(0) > 1 && ctx.Err() == nil; {
 			worked = team.work(ctx)
@@ -99,7 +93,7 @@ func (t *team) work(ctx context.Context) time.Duration {
 			t.opened <- nil
 		})
 	}
-	intakes := make([]*intake, 0, try.N("IPL", intakesPerLock))
+	intakes := make([]*intake, 0, intakesPerLock)
 	for working := len(t.readers); working > 0; {
 		if in := <-t.opened; in != nil {
 			intakes = append(intakes, in)
@@ -187,5 +181,3 @@ func (r *reader) passOn() {
 		r.in = r.pass(r.in)
 	}
 }
-
-var xQuiet = try.N("QUIET", 0)

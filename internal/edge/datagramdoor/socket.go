@@ -15,7 +15,6 @@ import (
 
 	"corvale.example/harrowgate/internal/base/descriptor"
 	"corvale.example/harrowgate/internal/base/procs"
-	"corvale.example/harrowgate/internal/base/try"
 )
 
 const (
@@ -40,7 +39,7 @@ func (d *Door) Listen(ctx context.Context, address string) (err error) {
 		controlErr := raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) })
 		return errors.Join(controlErr, err)
 	}}
-	ordinary := min(procs.Most(), try.N("SOCK", maxSockets))
+	ordinary := min(procs.Most(), maxSockets)
 	open := func(count int) error {
 		for range count {
 			conn, err := config.ListenPacket(ctx, "udp", address)

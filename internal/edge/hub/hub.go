@@ -17,13 +17,11 @@ import (
 	"corvale.example/harrowgate/internal/base/procs"
 	"corvale.example/harrowgate/internal/base/sparselog"
 	"corvale.example/harrowgate/internal/base/steady"
-	"corvale.example/harrowgate/internal/base/try"
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/refusals"
 	"corvale.example/harrowgate/internal/edge/upload"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
-	"runtime"
 )
 
 // An Outlet holds the answers that the core has given a door, until the core is
@@ -56,11 +54,10 @@ type Hub struct {
 	due         []chan struct{} // by replica
 	tickers     tickers
 
-	linksWait atomic.Int32
-	mu        sync.Mutex
-	real      realTime
-	outlets   []Outlet // have been given answers since mu was locked
-	children  []*Hub   // of the groups that have split from this one while the edge ran
+	mu       sync.Mutex
+	real     realTime
+	outlets  []Outlet // have been given answers since mu was locked
+	children []*Hub   // of the groups that have split from this one while the edge ran
 }
 
 // New returns the hub of a new core.
@@ -79,26 +76,13 @@ func (h *Hub) Lock() time.Duration {
 	return h.now()
 }
 
-func (h *Hub) LockForLink() time.Duration {
-	if !h.mu.TryLock() {
-		h.linksWait.Add(1)
-		h.mu.Lock()
-		h.linksWait.Add(-1)
-	}
-	return h.now()
-}
-
 // Flush has the next Unlock send what an outlet holds. A door calls it, with
 // the core locked, when it puts the first answer there.
 func (h *Hub) Flush(o Outlet) { h.outlets = append(h.outlets, o) }
 
 // Unlock gives the core back, and sends what it produced meanwhile.
 func (h *Hub) Unlock() {
-	signals, sends := h.release(make([]chan struct{}, 0, wire.MaxReplicas), make([]func(), 0, 4))
-	dispatch(signals, sends)
-	if xHY > 0 && h.linksWait.Load() > 0 || xHY > 1 && len(signals) > 0 && len(sends) == 0 {
-		runtime.Gosched()
-	}
+	dispatch(h.release(make([]chan struct{}, 0, wire.MaxReplicas), make([]func(), 0, 4)))
 }
 
 // release unlocks the core, and appends the work that dispatch must then do.
@@ -171,5 +155,3 @@ func Identify(conn *tls.Conn) (edge.Identity, error) {
 		Speaks: wire.FormatSpoken(state.NegotiatedProtocol), Expires: uint64(state.PeerCertificates[0].NotAfter.UnixMilli()), From: from.Addr().Unmap(),
 	}, nil
 }
-
-var xHY = try.N("HY", 0)

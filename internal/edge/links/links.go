@@ -17,7 +17,6 @@ import (
 	"corvale.example/harrowgate/internal/base/nowait"
 	"corvale.example/harrowgate/internal/base/procs"
 	"corvale.example/harrowgate/internal/base/steady"
-	"corvale.example/harrowgate/internal/base/try"
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/edge/uplink"
@@ -319,7 +318,7 @@ func (l *link) deliver(id edge.Identity, frame wire.Frame, behind *bufio.Reader)
 			return moved // the core admits nobody before its first State, and another follows soon
 		}
 	}
-	now := l.hub.LockForLink()
+	now := l.hub.Lock()
 	if frame.Type() != wire.TypeAnswers {
 		err = cmp.Or(moved, l.hub.Core.CheckRevoked(id)) // the replica may have been replaced
 	}
@@ -332,7 +331,7 @@ func (l *link) deliver(id edge.Identity, frame wire.Frame, behind *bufio.Reader)
 	default:
 		err = l.take(now, frame)
 	}
-	for xMany > 0 && err == nil && (frame.Type() == wire.TypeAnswers || frame.Type() == wire.TypeGrant) {
+	for err == nil && (frame.Type() == wire.TypeAnswers || frame.Type() == wire.TypeGrant) {
 		answers := nextAnswers(behind)
 		if answers == nil {
 			break
@@ -467,7 +466,7 @@ func (l *link) write(ctx context.Context, conn *tls.Conn) error {
 
 // takeDue appends the copies and batches that are due, and sets a timer if more will be.
 func (l *link) takeDue(pieces [][]byte, frames []byte, rested *procs.Timer) ([][]byte, []byte) {
-	now, u := l.hub.LockForLink(), l.hub.Core.Uplink
+	now, u := l.hub.Lock(), l.hub.Core.Uplink
 	if !l.isCurrent() {
 		l.hub.Unlock() // which wakes the link that serves in this one's place
 		return pieces, frames
@@ -494,21 +493,4 @@ func (l *link) appendKeys(frames []byte, conn *tls.Conn) []byte {
 		return frames
 	}
 	return withKeys
-}
-
-var xMany = try.N("MANY", 0)
-
-func (l *link) deliverAnswers(frame wire.Frame, reader *bufio.Reader) error {
-	now := l.hub.LockForLink()
-	defer l.hub.Unlock()
-	for {
-		if err := l.take(now, frame); err != nil {
-			return err
-		}
-		buffered, _ := reader.Peek(reader.Buffered())
-		if frame, _, _ = wire.Split(buffered, wire.MaxFrame); frame == nil || frame.Type() != wire.TypeAnswers && frame.Type() != wire.TypeGrant {
-			return nil
-		}
-		_, _ = reader.Discard(len(frame))
-	}
 }

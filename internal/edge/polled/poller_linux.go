@@ -12,7 +12,6 @@ import (
 	"corvale.example/harrowgate/internal/base/descriptor"
 	"corvale.example/harrowgate/internal/base/nowait"
 	"corvale.example/harrowgate/internal/base/procs"
-	"corvale.example/harrowgate/internal/base/try"
 	"corvale.example/harrowgate/internal/edge/hub"
 )
 
@@ -62,7 +61,7 @@ const (
 func NewPoller[C Client](intake func() Intake[C]) (*Poller[C], error) {
 	sockets, err := descriptor.NewPoller[C](eventsPerWait)
 	return &Poller[C]{
-		sockets: sockets, readers: make(chan struct{}, max(0, procs.Most()-1-try.N("RD", 0))),
+		sockets: sockets, readers: make(chan struct{}, procs.Most()-1),
 		workspaces: sync.Pool{New: func() any { return &workspace[C]{Intake: intake()} }},
 	}, err
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"corvale.example/harrowgate/internal/base/try"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -51,7 +50,6 @@ func (u *Uplink) answered(now time.Duration, m *wire.Answers) error {
 		return nil // answered by an earlier primary
 	}
 	b := u.batches.numbered[i]
-	try.E('A', m.ID, 0, 0)
 	if err := u.decodeAnswers(m.Frames, len(b.items)); err != nil {
 		return err
 	}

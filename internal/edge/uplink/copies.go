@@ -3,7 +3,6 @@ package uplink
 import (
 	"time"
 
-	"corvale.example/harrowgate/internal/base/try"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -77,9 +76,6 @@ func (c *copier) count(now time.Duration, m *wire.CopyCount) {
 // pace holds, and few enough for a heavy load. Otherwise they cost more than relaying does, unless capacity is short
 // at the replicas rather than here.
 func (u *Uplink) worthCopying(now time.Duration, b *batch) bool {
-	if xCopy >= 0 {
-		return xCopy == 1
-	}
 	return u.alwaysCopy || now < u.shortage.ends && now >= u.strainedUntil || u.paced() && b.patience == 0 || u.grant.Heavy && u.pace() >= time.Millisecond
 }
 
@@ -144,5 +140,3 @@ func (u *Uplink) TakeCopies(pieces [][]byte, replica int) [][]byte {
 	}
 	return pieces
 }
-
-var xCopy = try.N("COPY", -1)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/rule"
-	"corvale.example/harrowgate/internal/base/try"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -19,6 +18,7 @@ const (
 	// A link need not keep to the primary's pace after sending ampleBytes.
 	ampleBytes = 32 << 10
 	// One part in tripParts of a trip is not worth noticing.
+	tripParts = 32
 )
 
 // Grant returns how many bytes of WriteClass the primary wants to have on their way.
@@ -98,7 +98,6 @@ func (u *Uplink) AppendOutbound(now time.Duration, frames []byte, replica int) [
 		frames, b.sent = append(frames, head.Seal(b.frame)...), now
 		b.sends++
 		commands += len(b.items)
-		try.E('S', head.ID, uint64(now-b.oldest), uint64(len(b.items)))
 		s.inFlight++
 		u.stats.Batches++
 		u.queue.formed = false
@@ -159,12 +158,10 @@ func (u *Uplink) Rest(now time.Duration, replica int) time.Duration {
 // Leeway returns how long a door may hold a write back to save work, without its client noticing:
 // a small part of the usual trip, or of the pause that it would meet between batches anyway.
 func (u *Uplink) Leeway() time.Duration {
-	return max(u.trip/time.Duration(tripParts), u.pace()/2, u.batches.pacing.senders.least/4)
+	return max(u.trip/tripParts, u.pace()/2, u.batches.pacing.senders.least/4)
 }
 
 func (u *Uplink) pace() time.Duration { return time.Duration(u.grant.Pace) * time.Microsecond }
 
 // paced reports whether the link is busy, and the primary's pace is one that timers are fine enough to keep.
 func (u *Uplink) paced() bool { return u.wasBusy && u.pace() >= time.Millisecond }
-
-var tripParts = try.N("TRIP", 32)

@@ -12,7 +12,6 @@ package grant
 
 import (
 	"cmp"
-	"corvale.example/harrowgate/internal/base/try"
 	"slices"
 	"time"
 )
@@ -45,6 +44,7 @@ const (
 	echoRounds      = 3
 
 	// The primary takes about one small batch in each batchEvery, from all edges together.
+	batchEvery = 200 * time.Microsecond
 
 	// The load is heavy from heavyRate bytes a second, until it has fallen to three quarters of that.
 	// The primary must send each byte twice unless edges send copies, and twice that rate fills 1 Gbit/s.
@@ -295,5 +295,3 @@ func (c *Controller) Waiting(now time.Duration) time.Duration {
 	slices.Sort(waits)
 	return waits[(len(waits)-1)/2]
 }
-
-var batchEvery = time.Duration(try.N("PACE", 200)) * time.Microsecond

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"corvale.example/harrowgate/internal/base/try"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -25,7 +24,7 @@ var channelQueue = [...]int{vsr.ChannelControl: 4 << 20, vsr.ChannelLog: 32 << 2
 
 // spreadBytes is the size from which messages take turns on a channel's routes.
 // Smaller ones keep to the first, so that a quiet log arrives in order.
-var spreadBytes = try.N("SPREAD", 4) << 10
+const spreadBytes = 4 << 10
 
 // A peer is the routes to and from another replica.
 type peer struct {

@@ -4,7 +4,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"corvale.example/harrowgate/internal/base/try"
 	"corvale.example/harrowgate/internal/proto/shrink"
 )
 
@@ -13,6 +12,7 @@ import (
 // is often a link's reader, and encrypting whole entries for two backups would limit what its edge can send.
 const (
 	inlineSends = 4
+	inlineBytes = recordSize
 )
 
 // A sendQueue holds the bytes that wait for one connection, so that no event ever
@@ -148,5 +148,3 @@ func totalSize(parts [][]byte) (size int) {
 	}
 	return size
 }
-
-var inlineBytes = try.N("INLB", 16) << 10

@@ -5,7 +5,6 @@ import (
 	"io"
 	"time"
 
-	"corvale.example/harrowgate/internal/base/try"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -91,11 +90,7 @@ func (r *Replica) apply() {
 		if r.mode == following && !a.rested && r.log.bytesAfter(a.started) < int64(r.cfg.ChunkBytes)/savedUpShare {
 			return
 		}
-		chunk := r.cfg.ChunkBytes
-		if xApply > 0 && r.mode == leading && a.jobs < maxApplyJobs/2 {
-			chunk = xApply << 10
-		}
-		entries := r.log.entries(next, r.applicable(), int64(chunk))
+		entries := r.log.entries(next, r.applicable(), int64(r.cfg.ChunkBytes))
 		tags := make([]any, len(entries))
 		for i := range tags {
 			s := r.log.at(next + Op(i))
@@ -145,13 +140,7 @@ func (r *Replica) applyEntries(entries []Entry, tags []any) {
 	var floor wire.Commit
 	r.run(LaneApply, "apply", func() error {
 		for i, e := range entries {
-			if tags[i] != nil {
-				try.E('Y', uint64(e.Op), 0, 0)
-			}
 			r.machine.Apply(e, tags[i])
-			if tags[i] != nil {
-				try.E('Z', uint64(e.Op), 0, 0)
-			}
 			var digest uint64
 			digest, floor = r.machine.Summary()
 			if e.Op%r.cfg.DigestEvery == 0 {
@@ -208,5 +197,3 @@ func (r *Replica) decodeAhead(entries []Entry) bool {
 	}, func() { a.decoding-- }, nil)
 	return true
 }
-
-var xApply = try.N("APPLY", 0)

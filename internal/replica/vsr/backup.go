@@ -1,7 +1,6 @@
 package vsr
 
 import (
-	"corvale.example/harrowgate/internal/base/try"
 	"fmt"
 	"time"
 )
@@ -138,7 +137,6 @@ func (r *Replica) accept(e Entry) bool {
 		r.room.take(int64(e.Size()), 1)
 	}
 	b.match = e.Op
-	try.E('B', uint64(e.Op), 0, 0)
 	return true
 }
 
@@ -165,7 +163,6 @@ func (r *Replica) ackable() Op {
 func (r *Replica) acknowledge() {
 	if op := r.lastVouchable(r.ackable()); op > r.backup.acked {
 		r.backup.acked = op
-		try.E('K', uint64(op), 0, 0)
 		if r.linked() {
 			r.vouched = Stamp{r.meta.View, op}
 		}

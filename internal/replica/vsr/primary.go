@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"corvale.example/harrowgate/internal/base/try"
 	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -197,7 +196,6 @@ func (r *Replica) advanceCommit() {
 func (r *Replica) commitAsPrimary(op Op) {
 	r.overrun.forget(r.log.at(op), r.now, r.primary.usualGrace(&r.cfg))
 	r.commitThrough(op)
-	try.E('C', uint64(op), 0, 0)
 	r.vouched = Stamp{r.meta.View, op}
 	if r.cfg.Committing != nil {
 		r.cfg.Committing(*r.log.header(op))

@@ -162,12 +162,8 @@ func (r *Replica) Step(from int, m Message) {
 	case *Rejoin:
 		r.onRejoin(from, m)
 	case *Prepare:
-		if len(m.Entries) > 0 {
-			r.writer.relayed = from != r.cfg.primaryOf(m.View)
-		}
 		r.onPrepare(m)
 	case *Outline:
-		r.writer.relayed = false
 		r.onOutline(m)
 	case *Lacks:
 		r.onLacks(from, m)

@@ -1,7 +1,6 @@
 package vsr
 
 import (
-	"corvale.example/harrowgate/internal/base/try"
 	"math"
 	"time"
 )
@@ -18,7 +17,6 @@ type writer struct {
 	cut     *Header // then truncate the disk to this entry
 	install bool    // then make the received checkpoint the head
 
-	relayed bool
 	cutting bool // the running job truncates
 	busy    bool
 	started time.Duration
@@ -30,9 +28,6 @@ type writer struct {
 func (r *Replica) flush() {
 	w, head := &r.writer, r.log.head().Op
 	if w.busy || w.saved == r.meta && !w.resave && w.written == head && w.cut == nil && !w.install {
-		return
-	}
-	if xLazy > 0 && r.mode == following && w.relayed && r.now-w.started < time.Duration(xLazy)*time.Millisecond {
 		return
 	}
 	if r.keepsUnreadable() {
@@ -56,9 +51,7 @@ func (r *Replica) flush() {
 			err = r.disk.InstallCheckpoint()
 		}
 		if err == nil && len(entries) > 0 {
-			try.E('W', uint64(entries[len(entries)-1].Op), 0, 0)
 			err = r.disk.Append(entries)
-			try.E('X', uint64(entries[len(entries)-1].Op), 0, 0)
 		}
 		return err
 	}, func() {
@@ -109,7 +102,3 @@ func (r *Replica) applicable() Op {
 func (r *Replica) diskStalled() bool {
 	return r.writer.busy && r.now-r.writer.started > 4*r.timeout()+r.tempo().viewTime()
 }
-
-var xLazy = try.N("LAZY", 0)
-
-func (r *Replica) Writing() bool { return r.writer.busy }
