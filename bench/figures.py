@@ -3,7 +3,7 @@
 
 Each part checks its answers, and a run that fails prints FAILED. Versions and peers take turns.
 It needs Linux, Go, git, curl, 32 cores, 64 GiB of memory and 60 GB of disk in TMPDIR.
-The part "sink" needs PostgreSQL's server, and "mqtt" needs rabbitmq-server on the PATH.
+The part "sink" needs PostgreSQL's server, "readers" needs SeaweedFS for its archive, and "mqtt" needs rabbitmq-server on the PATH.
 One round of all parts takes about 35 minutes.
 """
 

@@ -103,6 +103,8 @@ The client's profile in W2 has no part above a sixth, and nothing was changed fo
 In three more pairs the machine's processors waited up to 159 s for their host's, and the ranges overlapped. The calmest runs again favoured 0.6.0, by about as much. The cause was not traced.
 Eight later pairs, in which both releases' clients met both releases' servers, put the loss in the servers. In the six calm ones W2 carried 1,098,000 to 1,192,000 writes/s against 1,171,000 to 1,268,000, or about 5% less, at 1 to 5% less of the servers' time.
 
+On a calm machine neither loss showed again, and [the waits turned out to be at the edge](where-a-write-waits.md).
+
 ## The drills, with all of these changes
 
 Three alternating runs of `4e0c6b19` and 0.6.0, on an idle machine of 32 cores. Every audit passed. In the first pair the machine's processors waited 639 and 161 s for their host's.

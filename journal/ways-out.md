@@ -58,6 +58,23 @@ A consumer whose answers are large now moves its position every 20 ms. These are
 The price is that a connection which fails in a backlog is sent up to 20 ms more of it again. A goodbye, a gateway, a shared subscription and QoS 2 do not wait.
 What is left is the window: a client that gives no Receive Maximum gets 256 messages a round trip, and the edge makes them on one core.
 
+## From the archive
+
+The aim is 60% of each way's rate from local disks. `-bench 'WaysOut/(190|archived)'` reads 3,000,000 records of 190 bytes from SeaweedFS, with 30 ms added to each request.
+This is one run of `46b9c204`, while other work kept every core busy and grew during it. Kafka's and the sink's times include their starts, which flatters the longer run from the archive. **An idle machine has not confirmed it.**
+
+| thousand records/s | disks | archive | share | bytes fetched for a record |
+|---|---|---|---|---|
+| Go client | 1,551 | 411 | **26%** | 393 |
+| `consume` | 1,431 | 381 | **27%** | 384 |
+| eight shares | 1,365 | 465 | **34%** | 211 |
+| HTTPS | 576 | 310 | **54%** | 212 |
+| Kafka, one member; eight | 340; 605 | 256; 383 | 75%; 63% | 215 |
+| the sink | 257 | 235 | 91% | 215 |
+| MQTT | 185 | 135 | 73% | 181 |
+
+The Go client and `consume` had the backups fetch most of the archive twice. Each stripe has [since](archive.md#measurements) been read at one backup.
+
 ## Against 0.4.0
 
 `bench/ways/run.sh files` ran three times for `c38d5cd4` and for `d6833629`, in turn on 32 cores. Two rows had become slower.

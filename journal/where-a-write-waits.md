@@ -75,3 +75,52 @@ The first guess was that fixed costs rule: in a second, W1 makes 2,700 batches, 
 
 An entry passes each stage whole, so a larger one takes longer at each. Proposing in step with the disk saved 0.2 ms behind the last sync, and added 0.35 before the proposal, 0.3 on the way and 0.35 in applying.
 Even the largest batches leave 38 µs, against an aim of 30. In W2, copies from the edges made no difference to the rate, forced on or off, and nor did logs in memory.
+
+## The edge's lock
+
+Both long waits are for the one lock of the edge's core. The doors take it for many requests at once, and a link's reader took it again for each batch's answers: 3,000 times a second in W2.
+Each time it may have to sleep and be woken. **Since `b67ccccd` it takes all the answers that it has read under one lock.**
+
+Its gain in rate is **not proven**. The sitting that was to time it was spoilt: in 405 s the machine's processors waited 2,429 s for their host's, and 0.6.0 ranged from 96,000 to 200,000 writes/s in W1.
+
+| evidence from busy machines, in W2 | result |
+|---|---|
+| 16 runs of that sitting, with six switches in a balanced design | The answer reaches the core 2.9 ms sooner, which is over 2.5 standard errors. The rate is 19% higher, with a standard error of 16. |
+| five pairs elsewhere: ms until the core has the answer | 33, 23, 11, 4.7 and 3.7 before; 14, 8.0, 5.1, 5.3 and 6.1 after |
+
+These were built too, and the same sitting said nothing reliable of their rates. None was kept.
+
+| switch | what it does |
+|---|---|
+| `QUIET=1` | The door's readers wait in Go's poller. It gained 9% in the two calm runs above, and is the first to try again. It was not tried in an overload, for which those readers exist. |
+| `HY=2` | Whoever unlocks the core yields its processor to a link that waits. |
+| `IPL`, `SB`, `RD` | Fewer datagrams under one lock, fewer replies for one goroutine, and fewer readers of streams. |
+| `INLB`, `SPREAD`, `FULL`, `APPLY` | The primary sends whole entries without a hand-over, on one connection, makes smaller ones, or answers after each. |
+
+The switches and the timestamps are in the commit "Try switches and timestamps on the write path", which the next one reverts.
+
+That sitting also had sizes that nobody had tuned to: 1,300 B, 3 kB, 9 kB and 70 kB. It ran out of time after two of them, so **those are still to be compared with 0.6.0.**
+Its one run of 700 writers with 1,300 B gave 86,000 writes/s against 0.6.0's 99,000, and 24 writers with 70 kB gave 3,430 against 3,500.
+
+## What stands in the way
+
+| | Harrowgate | dragonboat | ratio | aim |
+|---|---|---|---|---|
+| W1, thousand writes/s | 240, 230 | 206, 234 | 1.07 | 1.5 |
+| W1, servers' µs a write | 44.0, 47.1 | 60.4, 57.5 | 0.77 | 0.5 |
+| W2, thousand writes/s | 1,073, 970 | 269, 342 | 3.3 | 4 |
+
+**All three are missed.** These runs are of `4cdfc409`, with timestamps. `perf` divides a write's processor time so, in µs:
+
+| | W1 | its largest parts | W2 |
+|---|---|---|---|
+| clients | 42.8 | sockets 12.4, Go's scheduler 6.4, sealing and opening 3.2 | 12.5 |
+| two edges | 22.8 | sockets 8.5, opening and sealing 4.4, the core 3.7, the scheduler and its monitoring thread 2.9, waits in system calls 1.5 | 4.9 |
+| five replicas | 22.3 | links 5.9, decoding and applying 5.3, the scheduler and its monitoring thread 4.8, the log 3.1, the index 0.9 | 8.3 |
+
+- **W1's rate.** 330,000 writes/s at 88 µs is 29 busy cores, while the trip must fall to 6 ms. Threads already wait for a processor with 20 busy. Half of that time is the clients'.
+- **W1's time.** 30 µs needs all of the scheduler's 9 and half of the links and the log to go. Larger batches take 6 off, and a fifth of the rate with them.
+- **W2.** Four times is about 1,220,000 writes/s, which at 26 µs is all 32 cores. So the processor time must fall too, and no server's part of it is above a tenth.
+
+Go's monitoring thread alone is a tenth of the servers' time in W1. `GODEBUG=schedtrace=2000000000` keeps it from the deep sleep after which it naps for 20 µs at a time: 53.5 µs against 56.8, in one busy pair.
+That is a side effect of a setting for debugging, and a processor could then stay in a system call for 20 ms, so it is not in the product.
