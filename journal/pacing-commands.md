@@ -91,7 +91,7 @@ That profile also showed 15% of the primary's time spent clearing a buffer of 2 
 - `Have` replaces no registration. A quiet `Listen` would, and after two lost ones in a row the gateway would no longer know which request its edge replies to.
 - Standbys wait 0.1 s, and 1 s only while their edge is waking many. Always waiting 1 s would delay a third of all commands by that much while one of three edges is frozen.
 - A brought fleet command's permit is logged without asking the gateway. At first one that had lost power counted as online for 12 hours: in `drill orders`, 776 were `may_have_had` and not about 100. No later word can clear such a gateway, which may have had the command and then lost power.
-  So a fleet command is now brought only within 2 s of the registration, and otherwise takes 8 datagrams, of which the edges send 3. That drill, with a split, then had 37 and 55. Ordinary writes have no fate, and are brought as before.
+  So a fleet command is now brought only within 2 s of the registration, and otherwise takes at least 8 datagrams. A broadcast took about 10 a command, against 7 before and 12 by `Collect`. That drill, with a split, then had 37 and 55. Ordinary writes have no fate, and are brought as before.
 - A lead outlives the check of its ticket. So the edge checks the ticket's key and end again before it brings anything, and counts revocations, so that one which overtakes the registration still ends it.
 
 ## What a command still costs an edge
@@ -126,7 +126,7 @@ That would explain the report, but is not shown to be its cause. The steps of th
 
 ## Where it stands
 
-`bench/commands/run.sh` on an idle machine of 32 cores, in turn. These builds still brought every fleet command.
+`bench/commands/run.sh` on an idle machine of 32 cores, in turn. The first four rows' builds still brought every fleet command.
 
 | | 99% have it, s | heard after the commit, p99, s | other writes' p99 in the worse group, ms | an urgent command, p99, ms |
 |---|---|---|---|---|
@@ -134,11 +134,22 @@ That would explain the report, but is not shown to be its cause. The steps of th
 | with the changes for sites | 9.0, 9.0 | 1.6, 1.8 | 84, 135 | 306, 298 |
 | `4cdfc409`, short | 8.2 | 1.8 | 58 | 186 |
 | with those changes | 7.0 | 1.6 | 39 | 258 |
+| **`699eadb1`, by `Collect`** | 9.7 | 1.9 | 131 | 383 |
+| **the same, short** | 8.0, 7.7 | 1.9, 2.2 | 78, 98 | 327, 401 |
+| the same with `GOGC=800`: by `Collect`; short | 13.8, 9.4; 9.4 | 2.8, 2.6; 3.1 | 124, 132; 728 | 380, 527; 1,044 |
 | target | 10; 5 if short | 2 | 50 | 250 |
+
+So honest fates cost the short exchange about a second. `BenchmarkBroadcastByConnections` has 15,000 listeners at one edge, which is near this machine's limit on open files. In one run each:
+
+| | TLS | HTTPS | MQTT |
+|---|---|---|---|
+| 99% have it, s | 0.81 | 0.77 | 0.86 |
+| another gateway's writes, p99, ms | 3.4 | 2.9 | 17 |
 
 | miss | what stands in the way |
 |---|---|
-| The short exchange's 5 s | The edges took 77 s of their 12 cores, or 154 µs a command with their other work. That alone is 6.4 s. System calls are 22 to 30% of it, and collecting garbage about 12%. |
+| Other writes and urgent commands | Not traced. Both are later in the last runs than before them, on another host and with other changes. We guessed at garbage collection, but collecting less often did not help. Six edges of four threads each share 12 cores, which are about 85% busy during the broadcast. |
+| The short exchange's 5 s | The edges took 84 to 87 s of their 12 cores, or 170 µs a command with their other work. That alone is 7 s. System calls are 22 to 30% of it, and collecting garbage about 12%. |
 | Fleet commands on thirty machines | The primary's apply lane was 82 to 94% busy at about 110,000 commands a second, on a host that withheld a fifth of its time. Edges got unequal shares of it, so some had 3 to 5 s of wake-ups waiting. |
-| The lane's 4 µs | Its profile is flat: confirming is half, and the largest single part is waiting for memory. Hashing names again is 8%. |
+| The lane's 4 µs | `BenchmarkFleetCommand` takes 4.1 with two million gateways: 1.1 to store, 0.5 to permit and 2.4 to confirm. The profile is flat, and hashing names again is 8% of it. |
 | An edge without listeners puts no sender off | It has no feed and no queue, so it would have to be told of the others'. That is a new frame between replicas and edges, and was not built. The wake-ups are still paced. |
