@@ -333,7 +333,9 @@ static void take_stream(route from, hg_bytes bytes) {
 
 void edge_receive(route from, hg_bytes bytes) {
     hg_input in = hg_input_of(bytes);
-    if (from.way == TLS) {
+    if (w.faults.down[from.edge]) { /* a stream that has lost bytes stays silent */
+        stream.connection = from.way == TLS && from.connection == stream.connection ? 0 : stream.connection;
+    } else if (from.way == TLS) {
         take_stream(from, bytes);
     } else if (from.way == UDP) {
         take_datagram(from, bytes);

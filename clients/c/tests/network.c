@@ -103,7 +103,7 @@ void wait_until(uint64_t time) {
         }
         packet taken = *next;
         forget(next);
-        if (!taken.to_device && !w.faults.down[taken.route.edge]) {
+        if (!taken.to_device) {
             edge_receive(taken.route, hg_bytes_of(taken.bytes, taken.size));
         }
     }

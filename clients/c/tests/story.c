@@ -67,7 +67,7 @@ static void take_step(void) {
 
 static void heal_and_finish(void) {
     memset(&w.faults, 0, sizeof w.faults);
-    device_run_for(2 * HG_HOUR);
+    device_run_for(20 * HG_MINUTE); /* the longest pause between dials is 15 */
     CHECK(!device_is_pending());
     device_publish(8);
     device_run_for(HG_MINUTE);
