@@ -21,7 +21,7 @@ import (
 
 // The archive's invariants, which the oracle checks against what the store truly has:
 //
-//	A1 Every entry above the floor is on a majority of disks, or in a volume that a majority can read.
+//	A1 Every entry above the floor is on a majority of disks, or in a volume that a majority can read. A relisting rests on the operator's word.
 //	A2 The proved volumes cover the floor to the local floor without a gap, with this log's entries and their topics.
 //	A3 A replica deletes no entry that the committed log has not given to such a volume.
 //	A4 No object that a group's state needs is deleted or overwritten.

@@ -49,7 +49,13 @@ func (s *successor) checkConsumersTold(wr *write, serve func(*logread.Query)) {
 }
 
 // hasRead applies the rule of learnPositions to the successor's. Its salvage runs a pass of the sweep, which may retire an MQTT position before the parent's does.
-func (s *successor) hasRead(wr *write) (read bool) {
+// It may lose or advance no other position that the survivor had.
+func (s *successor) hasRead(wr *write, through wire.Commit) (read bool) {
+	for _, c := range s.w.oracle.reference.Consumers()() {
+		if c.Name != valvePosition && !isMQTTPosition(c.Name) && c.Made <= through && countsFor(&c, wr) && c.Position < wr.commit {
+			return false
+		}
+	}
 	for _, c := range s.state.Consumers()() {
 		if c.Name != valvePosition && countsFor(&c, wr) {
 			if read = c.Position >= wr.commit; !read {
@@ -96,7 +102,7 @@ func (s *successor) checkLosses(log logread.Log, through wire.Commit, lost []sal
 		case found, w.oracle.inheritedForOthers(wr):
 		case q.Answer.Result != wire.Truncated:
 			w.failf("O12: the successor of a damaged disk lacks record %d, and answers %v to a reader from before it", wr.commit, q.Answer.Result)
-		case !named && !wr.read && !s.hasRead(wr):
+		case !named && !wr.read && !s.hasRead(wr, through):
 			w.failf("O10: the successor of a damaged disk lacks the unread record %d, and its salvage named only %+v", wr.commit, lost)
 		case named:
 			s.checkConsumersTold(wr, serve)
