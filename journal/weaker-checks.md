@@ -1,5 +1,45 @@
 # Promises and checks that became weaker
 
+## The last changes of 0.7.0
+
+This review is by a model that wrote none of the changes from `4cdfc409` to `76b13754`. It wrote the three repairs in bold, and nobody else has reviewed those.
+
+**Read:** the changes to the guarantees, the page on security, the known issues, the simulator's existing files, the drill, and existing tests.
+**Not read:** most new tests, the product's code, healing's oracle, the tests that moved to `ops/folders` (only their names were compared), and the audits in `bench/swarm/archive.go`.
+
+| change | verdict |
+|---|---|
+| O10 accepts a lost record that the successor's positions have all passed. | Weaker than it needed to be: it would have excused a salvage that lost any position. **Now only MQTT positions may differ.** Seeds 4057 and 4076 of `archive,mqtt` still pass at `3ebbda38`. |
+| A2 follows relistings, of which A1 asks no majority of readers. | A2 is as strict, and also checks where a part ends. The exemption is the product's: `archive switch` asks no replica, which is now a known issue. |
+| The archive's volumes grow, a page has at most 48 rows, and the cache no longer grows. | As strict. The cache is smaller, and pages are about as large. |
+| The model of the backup waits for its offers. A spoiled read with the right bytes counts as a read. | Sound. The first is for at most 2 s. |
+| Shared members end later. The split's oracle decodes only submits. | As strict. Both checks were wrong, and no limit changed. |
+| The story of pacing looks at all recipients. | Stricter. |
+| The C meters' input is divided among their lives beforehand. | It hides nothing. Each line goes to one life, so any double is the library's, and fails the audit. |
+| A local cluster is ready only once nobody is excused. | The test waits for what it asserted at once. Every other test now requires it too. |
+| The test of a file system's reserve shrinks it twice. | As strict. That restores its precondition. |
+| The drill reports no gap for a group without records. | Sound, since any failed or pending write brings the gap back. |
+| The drill's time for "no power throughout" is a minute again, and the wake rate must recover in 5 s again. | Stricter. |
+| Replies at a full interface have another order. Bursts of three pass without a slot. Senders are refused at 1 s. | The rules changed, and the tests follow them as closely as before. |
+| An idle extra route between replicas is replaced after 3.1 s, and not 1.5. | Weaker, and documented. It carries nothing then. |
+| The swarm repeats a write that was `Dropped`, where it stopped. | Sound. That is the protocol, and its audit is unchanged. |
+| An archived record may have a second copy. | A stronger promise. |
+| A stolen spare can pose as a replica to operators' commands and backups. | A new exposure, for those who enrol one. Only a rotation ends it, as the page on security says. |
+
+These came earlier, and had no review:
+
+| change | verdict |
+|---|---|
+| The archive's theme has disks of at least 96 KiB. | Needed. With 48 KiB, 2 of 1,283 seeds of `archive,full-disk` failed, in which checkpoints alone took 43 and 71 kB. |
+| A2 reads a pruned object that ends below the floor. | Narrow. A4 still fails the deletion of any other. |
+| Sites are lost only after a run's set-up. | Lighter. No seed now has the outage of 24 s after which a consumer's doubled patience passed the limit. That delay is the product's, and is now a known issue. |
+| The C simulator waits two hours for a pending write after its faults end. | Needlessly long. **It now waits 20 minutes,** and 12,000 stories pass. |
+| It accepts *unknown* after a give-up, a salvage or a lost receipt, and for a write published before the device has met the salvaged cluster. | Sound. Without the last case seed 0 fails, so that is exercised. A write that runs twice always fails. |
+
+Story 2956 of the C simulator failed. Its network dropped some bytes of a stream while the edge was down, and delivered the rest. **Such a stream now stays silent.**
+
+At `b825012f`, 65 planted bugs were run: the new ones, the other bugs of the quick way, and some that were aimed anew. All were caught.
+
 ## From 0.6.0 to 0.7.0
 
 This is an independent review, by a model that wrote none of the changes from `9cc0fc74` to `dd3c9628`. It wrote the repairs that are named below, and nobody else has reviewed those.
