@@ -5,7 +5,7 @@
 W1 has 2,000 writers that each wait for their answer, so its rate is 2,000 divided by a write's trip. The aims are 1.5 times dragonboat's rate at half its servers' time, and four times its rate in W2.
 [An earlier entry](few-processors.md#w1-and-w2) put 6.3 of the trip's 9 ms in "the primary's queues", and suspected that W2 and HTTPS had become slower than in 0.6.0. Neither had been measured well.
 
-All figures are from idle virtual machines of 32 cores, by `peers run -peer harrowgate -workload W1 -window 2s -read-back=false`, with logs on the disk. Every run stored what it acknowledged.
+All figures are from idle virtual machines of 32 cores, by `peers run -peer harrowgate -workload W1 -window 2s -read-back=false`, with logs on the disk, unless they say otherwise. Wherever the records were counted, they were those acknowledged.
 
 ## Against 0.6.0
 
@@ -30,7 +30,7 @@ All figures are from idle virtual machines of 32 cores, by `peers run -peer harr
 | `consume`: 1; 50,000; 2,000,000; 1,000 of 256 KiB | 23; 105; 687; 324 | 21; 102; 655; 322 |
 | 2,000,000 as JSON; with a name; in four shares; by `GET` | 2,250; 831; 1,160; 2,646 | 1,958; 769; 1,156; 2,853 |
 
-**HTTPS had not become slower, but 5% quicker.** Its loss was the busy host's. Bulk `consume` is level again. W2 lost 1% by the means, which is within its noise, and more in the two single runs of its variants.
+**HTTPS had not become slower, but 7% quicker.** Its loss was the busy host's. Bulk `consume` is level again. W2 lost 1% by the means, which is within its noise, and more in the two single runs of its variants.
 
 ## The stages
 
