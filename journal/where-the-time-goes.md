@@ -147,10 +147,8 @@ A gateway that is told `Held` repeats after 750 ms, and the edge answers each re
 Replicas share those interfaces and cores. One group's trips grew from 30 ms to between 80 and 500, its grants shrank to suit, and a lower rate left more gateways repeating.
 From 20 s on the load machines also dropped packets, and later ran up to 27 s late, so the depth of the collapse is partly theirs.
 
-Nothing was changed for this. An edge refuses writes only when its queue's memory is full, which here was 300,000 writes and half a minute of waiting. Two things should be tried, on separate machines:
-
-1. Refuse with `retry_later` once the queue takes a few seconds. That answer names a time, and `Held` does not.
-2. Keep the replies' rate below that at which the interface drops the replicas' packets too.
+An edge refused writes only when its queue's memory was full, which here was 300,000 writes and half a minute of waiting.
+Edges now [tell gateways how long a queue takes](naming-the-wait.md). That ends this collapse in the simulator, and has not run on separate machines.
 
 ## Wrong guesses
 

@@ -157,7 +157,12 @@ func (q *queue) waitingBytes(conn *Conn, r *Request) int {
 	if q.bytes == 0 {
 		return 0
 	}
-	return q.cohorts.cohortFor(conn, &r.class, conn.credential.pendingWrites+int(r.writes)).bytes
+	return q.cohortOf(conn, r).bytes
+}
+
+// cohortOf returns the cohort that a request would join.
+func (q *queue) cohortOf(conn *Conn, r *Request) *cohort {
+	return q.cohorts.cohortFor(conn, &r.class, conn.credential.pendingWrites+int(r.writes))
 }
 
 func (cs *cohorts) find(key cohortKey) *cohort {

@@ -274,10 +274,15 @@ func (cs *commands) retryLater(now time.Duration, conn *Conn, asker Asker, s *su
 		asker.Answer(&wire.FleetAnswer{Token: s.id, Result: wire.RetryLater})
 	case !mayAnswerAlone(now, cs.uplink, conn):
 	default:
-		cs.answer = wire.Answer{
-			Result: wire.RetryLater, RetryAfter: uint32(max(1, after.Milliseconds())),
-			Session: s.session, Nonce: s.nonce, First: s.first, Taken: s.taken, Pressure: s.crowded, Commit: cs.uplink.Commit(),
-		}
-		asker.Answer(&cs.answer)
+		asker.Answer(cs.later(s, after))
 	}
+}
+
+// later returns a retry_later for a submit or a close, in the scratch space.
+func (cs *commands) later(s *summary, after time.Duration) *wire.Answer {
+	cs.answer = wire.Answer{
+		Result: wire.RetryLater, RetryAfter: uint32(max(1, after.Milliseconds())),
+		Session: s.session, Nonce: s.nonce, First: s.first, Taken: s.taken, Pressure: s.crowded, Commit: cs.uplink.Commit(),
+	}
+	return &cs.answer
 }

@@ -24,6 +24,7 @@ type queue struct {
 	waited  uint64 // commands, so far
 	turns   bool   // the rest of some turn may be here
 	thrift  Thrift
+	movedAt time.Duration // when a command last left for the log
 }
 
 // A flow is one credential's commands on their way to the log.
@@ -217,6 +218,7 @@ func (q *queue) next() *cohort {
 func (cs *commands) drain(now time.Duration) {
 	for q := &cs.queue; q.bytes > 0 && cs.uplink.HasRoom(); {
 		co := q.next()
+		q.movedAt = now
 		cred := q.nextFlow(now, co, cs.uplink.Takes(cs.uplink.Grant()))
 		f := &cred.flow
 		co.level = max(co.level, int64(cred.heaps[flowHeap].key+1)*placeBytes)

@@ -13,12 +13,14 @@ const (
 	maxCredentialCommands = 256
 	maxCredentialBytes    = 2 * wire.MaxWindow * wire.MaxClientFrame
 
-	// A request that finds no room is told to wait from overloadHint to maxOverloadHint.
+	// A request that finds no room is told to wait from overloadHint to maxOverloadHint, which is the most that a client obeys.
 	overloadHint    = 100 * time.Millisecond
-	maxOverloadHint = 15 * time.Second
+	maxOverloadHint = 30 * time.Second
 	// A stall looks like an overload, but may end at any moment, and nothing calls a client back. So the
-	// longest wait begins at firstOverloadHint, and grows by a quarter of the time for which there has been no room.
+	// longest wait begins at firstOverloadHint, and grows by a quarter of the time for which there has been no room, to
+	// lastOverloadHint. Only a queue that is moving and still long adds to that.
 	firstOverloadHint = 5 * time.Second
+	lastOverloadHint  = 15 * time.Second
 
 	// A connection is left unread while its credential has pauseBytes in the
 	// queue, if those will take minPause, and for at most maxPause at a time.
@@ -47,7 +49,7 @@ func (cs *commands) pendingBytes() int { return cs.uplink.PendingBytes() + cs.qu
 func (cs *commands) shed(now time.Duration, conn *Conn, r *Request) (wait time.Duration) {
 	f, size := &conn.credential.flow, len(r.body)+uplink.CommandOverhead
 	if r.writes > 0 && conn.terms.Pipelined && now < f.shed.until && r.first > f.shed.first {
-		cs.book(now, &f.booking, r, size)
+		cs.book(now, conn, r, size)
 		return f.shed.until - now
 	}
 	if cs.hasRoom(conn, r, size) && !cs.parts.putsOff(conn, r) {
@@ -56,7 +58,7 @@ func (cs *commands) shed(now time.Duration, conn *Conn, r *Request) (wait time.D
 		}
 		return 0
 	}
-	wait = max(overloadHint, cs.book(now, &f.booking, r, size))
+	wait = max(overloadHint, cs.book(now, conn, r, size))
 	if r.writes > 0 {
 		f.shed = shedding{first: r.first, until: now + wait}
 	}
@@ -65,9 +67,11 @@ func (cs *commands) shed(now time.Duration, conn *Conn, r *Request) (wait time.D
 
 // book returns the wait until the next free time, so that those who are turned away
 // return no faster than they can be served. A command passes in one trip, however small the grant is.
+// With the half that a client may add, even the first to return finds the present queue nearly gone.
 //
 // A flow that asks again before its time keeps that time. Only its further writes are more work.
-func (cs *commands) book(now time.Duration, b *booking, r *Request, size int) time.Duration {
+func (cs *commands) book(now time.Duration, conn *Conn, r *Request, size int) time.Duration {
+	b := &conn.credential.flow.booking
 	var last wire.RequestNum
 	if r.writes > 0 {
 		last = r.first + wire.RequestNum(r.writes) - 1
@@ -78,8 +82,9 @@ func (cs *commands) book(now time.Duration, b *booking, r *Request, size int) ti
 	if cs.booked < now {
 		cs.bookingSince = now
 	}
-	longest := min(firstOverloadHint+(now-cs.bookingSince)/4, maxOverloadHint)
-	cs.booked = min(max(cs.booked, now)+cs.uplink.Takes(min(size, cs.uplink.Grant())), now+longest)
+	queued := cs.queueTime(now, cs.queue.cohortOf(conn, r))
+	longest := min(min(firstOverloadHint+(now-cs.bookingSince)/4, lastOverloadHint)+2*queued, maxOverloadHint)
+	cs.booked = min(max(cs.booked, now+queued*2/3)+cs.uplink.Takes(min(size, cs.uplink.Grant())), now+longest)
 	b.through = last
 	if now >= b.until {
 		b.until = cs.booked

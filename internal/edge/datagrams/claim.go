@@ -11,7 +11,8 @@ import (
 type Claim struct {
 	Cohort uint64 // see edge.Conn.Cohort
 	// Repeats says that the gateway can do without this reply, if it gets the first answer to its writes.
-	// That was made, at this edge or another, Age before the request came. With wire.TypeHeld it is yet to be made.
+	// That was made, at this edge or another, Age before the request came. With wire.TypeHeld or
+	// retry_later it is yet to be made, and such a reply is of most use before its gateway has timed out.
 	Repeats bool
 	Age     time.Duration
 }
@@ -49,8 +50,9 @@ func (d *Desk) claim(k *asker, m wire.Message) (c Claim) {
 	case word:
 		c.Repeats = wire.Type(m) == wire.TypeHeld
 	case *wire.Answer:
-		if c.Repeats = len(m.Replies) > 0 && !slices.ContainsFunc(m.Replies, isFirst); c.Repeats {
-			c.Age = k.arrived - d.recent.ranAt(m.Replies[0].Commit)
+		c.Repeats = m.Result == wire.RetryLater
+		if len(m.Replies) > 0 && !slices.ContainsFunc(m.Replies, isFirst) {
+			c.Repeats, c.Age = true, k.arrived-d.recent.ranAt(m.Replies[0].Commit)
 		}
 	}
 	return c

@@ -31,6 +31,9 @@ const (
 var heldCredit = 2*seal.ReplyOverhead + wire.HeaderSize +
 	len((&wire.Answer{Known: true, Replies: make([]wire.Reply, wire.MaxWindow)}).Append(nil))
 
+// longWaitCredit is the same with retry_later in place of "held".
+var longWaitCredit = heldCredit - wire.HeaderSize + len((&wire.Answer{Result: wire.RetryLater, RetryAfter: 1, Nonce: wire.Nonce{1}}).Append(nil))
+
 var terms = &edge.Terms{
 	Door:      refusals.Datagram,
 	Pipelined: true, Hold: edge.StreamTerms.Hold, Patience: edge.StreamTerms.Patience,
@@ -237,11 +240,15 @@ func (d *Desk) hold(now time.Duration, k *asker) {
 		return
 	}
 	k.conn.HeldUntil = now + edge.TickInterval
-	if up := k.conn.Core().Uplink; up.InTouch(now) && !up.Outdone(now) {
-		d.Held++
-		d.stage(k, word(wire.TypeHeld))
-	} else {
+	if up := k.conn.Core().Uplink; !up.InTouch(now) || up.Outdone(now) {
 		d.stage(k, word(wire.TypeCutOff))
+		return
+	}
+	d.Held++
+	if later := k.conn.LongWait(now); later != nil && k.credit >= longWaitCredit {
+		d.stage(k, later)
+	} else {
+		d.stage(k, word(wire.TypeHeld))
 	}
 }
 

@@ -29,6 +29,7 @@ type bench struct {
 	primary *standin.Primary
 	cutOff  bool
 	speaks  wire.Format // its new gateways
+	urgent  bool        // they have priority
 }
 
 func newBench(t testing.TB) *bench {
@@ -82,7 +83,7 @@ type gateway struct {
 func (b *bench) gateway(name string) gateway {
 	var keys seal.Keys
 	random(keys[:])
-	ticket := b.desk.Ticket(b.ring, b.unix(), &edge.Identity{Name: name, Topics: []string{name}, Speaks: b.speaks}, firstSecond+seal.Period, &keys)
+	ticket := b.desk.Ticket(b.ring, b.unix(), &edge.Identity{Name: name, Topics: []string{name}, Speaks: b.speaks, Priority: b.urgent}, firstSecond+seal.Period, &keys)
 	pass, err := seal.NewPass(b.unix(), new(wire.Greeting), ticket, &keys, random)
 	b.must(err)
 	return gateway{b, seal.NewSender(pass, 1, random)}

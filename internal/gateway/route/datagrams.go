@@ -53,7 +53,7 @@ type datagrams struct {
 	waiting    bool          // nothing has been heard since a request was sent
 	quietSince time.Duration // the first such request
 	triedAt    time.Duration // the first to the present edge
-	heldAt     time.Duration // when an edge last said Held
+	heldAt     time.Duration // when an edge last said Held or retry_later
 	heldSince  time.Duration // when it first said so of the present window; 0 if it has not
 	heldSent   time.Duration // when the datagram of which it said so was sent
 	lastHeld   time.Duration // how long the window before was held

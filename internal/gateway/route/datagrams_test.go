@@ -130,3 +130,12 @@ func TestOnlyAQuickLinkLeavesItsSecondEdgeAsSoonAsItsFirst(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAnswerThatFollowsARefusalIsNotTakenForTheRoundTrip(t *testing.T) {
+	r := heldRouter()
+	r.Heard(1020*time.Millisecond, r.path, Answer, time.Second)
+	r.Refused(1020 * time.Millisecond)
+	if r.Heard(9*time.Second, r.path, Answer, time.Second); r.Trip() != 20*time.Millisecond {
+		t.Fatalf("the round trip is taken to be %v", r.Trip())
+	}
+}

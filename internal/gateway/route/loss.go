@@ -50,6 +50,8 @@ func (r *Router) Refused(now time.Duration) time.Duration {
 	if now >= d.lossyUntil {
 		d.refused = 0
 	}
+	// The edge may have kept the window, and then the time of its answer says nothing of the link.
+	d.heldAt = now
 	wait := (&pacer{backoff: d.refused}).grown(leastRefusedWait, maxRefusedWait*2/3) // the caller adds up to a half
 	// One of the steps is what this answer has just taken away.
 	d.refused, d.shrunk, d.lossyUntil = min(d.refused+3, maxRefusedSteps), windowSteps-1, now+needlessMemory

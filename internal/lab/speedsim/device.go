@@ -64,6 +64,9 @@ func (d *device) powerOn(ranBefore bool) {
 	var saved gateway.Resting
 	if ranBefore {
 		saved = gateway.RestingHolder(e.core.Uplink.Commit())
+		if w.knowTrips {
+			saved = gateway.RestingSince(e.core.Uplink.Commit(), d.roundTrip()).Alone()
+		}
 	}
 	core, err := gateway.Wake(gateway.Config{
 		Window: d.window(), Lease: d.group.Lease, Random: w.rand.Uint64, Edges: len(w.edges), Datagrams: !d.group.TLSOnly,

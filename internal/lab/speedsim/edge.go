@@ -31,6 +31,8 @@ type edgeHost struct {
 	reads   *readSide
 	narrow  *narrowInterface // nil if the interface takes all replies
 
+	pendingBytes int // see Options
+
 	// These are scratch space.
 	arrival datagrams.Arrival
 	parcel  datagrams.Parcel
@@ -45,7 +47,7 @@ func newEdgeHost(w *world, edges int) *edgeHost {
 
 func (e *edgeHost) start() {
 	w, p := e.w, e.spawn()
-	e.core = edge.New(edge.Config{Cluster: clusterID, Replicas: len(w.replicas), Seed: w.rand.Uint64()})
+	e.core = edge.New(edge.Config{Cluster: clusterID, Replicas: len(w.replicas), Seed: w.rand.Uint64(), MaxPendingBytes: e.pendingBytes})
 	e.desk = datagrams.NewDesk(e.core, w.fill, func() {})
 	e.links, e.resting, e.reads = make([]*link, len(w.replicas)), false, newReadSide(e)
 	p.every(edge.TickInterval, func() {

@@ -12,6 +12,9 @@ const (
 	interfaceQueue = 100
 	// An edge is thrifty for thriftLasts after a reply has had to wait.
 	thriftLasts = 3 * time.Second
+	// A full interface also drops the packets of the streams that share it. About once in
+	// stallEvery that stops them for stallTime, which is Linux's least wait before it sends one again.
+	stallEvery, stallTime = 300 * ms, 200 * ms
 )
 
 // A narrowInterface sends only so many of an edge's replies a second, and does about that what package datagramdoor does.
@@ -21,6 +24,7 @@ type narrowInterface struct {
 	freeAt      time.Duration
 	queue       datagrams.ReplyQueue
 	thriftUntil time.Duration
+	sharers     []*machine // whose streams leave by the same interface
 }
 
 // transmit returns how many it has not refused.
@@ -51,6 +55,11 @@ func (n *narrowInterface) offer() {
 	next := n.queue.Take(n.edge.w.now, make([]datagrams.Letter, 0, interfaceQueue))
 	if n.queue.PutBack(next[n.transmit(next...):]); n.queue.Len() > 0 {
 		n.edge.process.later(ms, n.offer)
+	}
+	for _, m := range n.sharers {
+		if w := m.w; m.out < w.now+ms && w.rand.Int64N(int64(stallEvery/ms)) == 0 {
+			m.out = w.now + stallTime
+		}
 	}
 }
 

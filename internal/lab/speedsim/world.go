@@ -33,7 +33,8 @@ type Options struct {
 	Replicas int // 5
 	Edges    int // 10 at scale 1, and fewer in proportion, but at least leastEdges
 
-	prepare func(*world) // if set, a test adds its own faults or checks
+	pendingBytes int          // if set, replaces each edge's edge.DefaultMaxPendingBytes
+	prepare      func(*world) // if set, a test adds its own faults or checks
 }
 
 // leastEdges are enough for the primary to pace them, as it does a whole fleet's. Fewer
@@ -64,6 +65,8 @@ type world struct {
 	ring      *seal.Ring
 	meter     *meter
 
+	// knowTrips has the gateways that ran before remember their round trips, as a drill's warm ones do.
+	knowTrips bool
 	// losesLargePackets, if set, says between which replicas only control messages pass.
 	losesLargePackets func(from, to *replicaHost) bool
 }
@@ -130,6 +133,7 @@ func (w *world) start(o Options) {
 		r.start()
 	}
 	for _, e := range w.edges {
+		e.pendingBytes = o.pendingBytes
 		e.start()
 	}
 	for d := range w.scenario.Devices(0, 1) {
