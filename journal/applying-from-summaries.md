@@ -48,10 +48,10 @@ So the largest gap was not memory, as the earlier entries had supposed. It was m
 | Decode a proposal while it is replicated, on two goroutines | An entry that need not wait is scouted too. | At 700,000/s, 1.04 µs to 0.82; the first run was also slowed by its log. The highest rate, 1,108,000 to 1,204,000. |
 | Enter tags beside the next entry | No outcome depends on them. They reach the digest one entry later. | 0.81 µs to 0.76 and 0.73, and 1,204,000 to 1,300,000 and 1,351,000. No tags at all gave 0.65, and entering them at the entry's end on the same core 0.96. |
 | Summaries | The decoder writes 120 bytes for a plain visit, and one function applies those. The answer has an encoder of its own. | On a busy machine, the rules and the answer fell from 300 ns to 160, with the sessions that keep slots at 50. |
-| Bursts pass | See above. | With summaries and tags, 764,000 writes a second to 1,399,000 for bursts of two. |
+| Bursts pass | See above. | With the steps above, 764,000 writes a second to 1,399,000 for bursts of two; one run each, with the faulty buffers below. |
 | Keep eight buffers for proposals, and double an agenda as it grows | Growing them was 30% of a real primary's garbage. | They are now under a tenth of it. Not timed. |
 
-`Table.Passes` states the conditions for passing a second time, in place of calling `decide`. Two tests require the same answers, digests and checkpoints from both ways, and 16 planted bugs show that each condition is tested.
+`Table.Passes` states the conditions for passing a second time, in place of calling `decide`. Two tests require the same answers, digests and checkpoints from both ways, and they catch 16 planted bugs.
 
 ## What failed
 
@@ -63,9 +63,31 @@ So the largest gap was not memory, as the earlier entries had supposed. It was m
 | One record for receipts, tag and topic | Not built. Moving the tags off the core gains as much as merging them would, and merging the topic would save one page, 55 ns. |
 | Applying one-off writes on several cores | Not built. Every fortieth command is unusual and may change what the next does, so runs are too short to share out. |
 
+## Results
+
+`9cc0fc74` and `73258b4c` ran in turn, three times each, after `/dev/shm` had been filled once. The later commit also has other work. The highest rate is from `-rate 3000000 -length 4s`, and the p99s from `-length 12s`, for which 0.6.0 was not run.
+
+| | 0.6.0 | now | aim |
+|---|---|---|---|
+| the highest rate, thousands/s | 681, 661, 672 | 1,494, 1,464, 1,455 | twice: **met**, at 2.2 times; 1,700 on a quicker machine was not shown |
+| the applying core's µs a write | 1.46, 1.50, 1.48 | 0.66, 0.67, 0.68 | |
+| the worst second's p99 at 700,000/s, ms | | 32, 42, 39 | 30: **missed** |
+| the same, without the first second | | 32, 34, 28 | |
+| the worst second's p99 at 1,200,000/s | | 89, 106, 96 | 60: **missed** |
+| the same, without the first second | | 34, 41, 46 | |
+
+One peak of 60 s at 700,000/s had a consumer that freed the log (`-budget 14000`). Its seconds' p99s had a median of 17 ms, and the worst was 50. The primary's memory rose to 1,631 MiB in 39 s, and stayed there.
+Two tries at ten minutes, on an overloaded machine, ended early: one at a `retry_later` after 54 s, and one at a change of primary after 7 minutes. No hour was run.
+
+## What stands in the way
+
+- **The applying core is still the limit:** 0.67 µs times 1,470,000 a second is all of its time. That is three times the floor above. It includes any wait for the decoder or the tags, which was not measured apart, and the final build was not profiled on an idle machine.
+- **The first second** is the worst in five runs of six. The likely cause is above: newcomers close the latch. A side index for them would show it.
+- **The last entry of a peak often waits 150 to 280 ms,** in five of those six runs, going by how long they took. Too few writes meet it to move a p99. It is not traced: it may be TCP's timers on loopback, or the product's.
+
 ## Postponing, at ten million
 
-With ten million gateways at 1,000,000 writes a second, the primary began its checkpoint after 3.6 s with [postponing](postponing-checkpoints.md), and after 4.0 s without. Loading 1.3 GB uses nearly all of the allowance for a restart.
+With ten million gateways at 1,000,000 writes a second, the primary began its checkpoint after 3.6 s with [postponing](postponing-checkpoints.md), and after 4.0 s without. That is one run each, with the faulty buffers above. Loading 1.3 GB uses nearly all of the allowance for a restart.
 So there it neither gains nor costs anything. It stays for groups of the target's size: with 2,500,000 gateways it put the checkpoint off from 2.2 s to 8 s, and on thirty machines the checkpoint made the peak's p99.
 
 ## The upgrade
