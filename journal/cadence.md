@@ -45,6 +45,7 @@ These are single runs on an idle machine of 32 cores, with logs in memory. The t
 So turns save about a tenth. Two later runs with them took 40.0 and 37.4 µs, so one pair is thin evidence. But on a busy machine they won four pairs of five, by 8 to 15%, and lost one by 1%.
 
 **A wrong guess:** that the wait would not rise. It holds at 20,000 writes a second. At 200,000 the median rose by 1.6 ms, probably because each stage takes a larger entry whole before the next can begin. `rare` had a p99 of 121 ms, where it had 121 to 123 before.
+`everyday` had 128 ms in one run, and 130 in its worst 10 s, where it had 127. That is at its target, with no room left. Its servers took 154 µs a write, as before, so turns show no gain there.
 
 ## Beside it
 
