@@ -128,7 +128,7 @@ func (c *cluster) serveLink(conn net.Conn, index int) {
 			if reply = c.answer(reply, &batch); batch.Control {
 				reply = append(c.state(index), reply...) // as a replica does when positions come and go
 			}
-		case frame.Type() == wire.TypePing, frame.Type() == wire.TypeClock, frame.Type() == wire.TypeDemand, frame.Type() == wire.TypeTurn:
+		case frame.Type() == wire.TypePing, frame.Type() == wire.TypeClock, frame.Type() == wire.TypeDemand, frame.Type() == wire.TypeTurn, frame.Type() == wire.TypeStranded:
 		case frame.Type() == wire.TypePathTest:
 			reply = (&wire.PathReport{Answers: true, Padded: len(frame) > wire.PathPadding}).Append(reply)
 		case frame.Type() == wire.TypeTicketKeys, frame.Type() == wire.TypeLockedKeys:
