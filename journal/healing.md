@@ -12,13 +12,13 @@ A rebuild must need no authority and no signer, since those may be in the lost s
 | The authority signs a spare's addresses. The spare claims a seat itself, and a node believes that only if its book has the replica there. | Chosen. Books already carry moves to peers and edges. |
 | The primary signs a letter | A seated primary's letter needs its own, so chains grow. And a revoked primary can still sign. |
 | Sealed certificates for every seat, made in advance | Their number is spares times replicas, and a resize or split makes them useless. |
-| Every host has a certificate, and every replica is a seat, as in the design study | It changes every cluster, with or without spares. |
+| Every host has a certificate, and every replica is a seat, as first planned | It changes every cluster, with or without spares. |
 
 The price: a party without a book cannot check a claim. So a stolen spare can do what a revoked replica can, as [listed](../docs/reference/security.md).
 
-## Where we left the design study
+## Where we left the first plan
 
-| the study | what was built, and why |
+| the plan | what was built, and why |
 |---|---|
 | A host's agent runs any number of replicas | A spare is one folder, and takes one seat. It needs no supervisor, and `--count` makes several. |
 | The signer turns a seat into a certificate | An operator's `renew` does, at leisure. |
@@ -71,4 +71,4 @@ We tried making no seat soon after the date had jumped ahead. The simulator's or
 - A spare whose disk budget is below the log's size gets a seat all the same.
 - A spare that answers but never catches up keeps its rebuild until `heal remove`.
 - A spare that was copying when its group was salvaged stays taken.
-- The study's drills ran as process tests on loopback, with cut links injected. In the built-in drill, spares can be killed but take no other fault.
+- The planned drills ran as process tests on loopback, with cut links injected. In the built-in drill, spares can be killed but take no other fault.

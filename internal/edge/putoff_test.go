@@ -87,7 +87,7 @@ func TestPartsPassAtTheRateOfWakeUpsWhileThoseWaitAndQuicklyOtherwise(t *testing
 	}
 }
 
-// Thirty edges once passed a million recipients before their feeds had shown the first.
+// Otherwise many edges together pass a million recipients before their feeds have shown the first.
 func TestPartsDoNotRushInWhileTheFeedHasYetToShowThem(t *testing.T) {
 	t.Parallel()
 	w, backlog := newWorld(t, 8, Config{}), reads.Backlog{Rate: 8000, Watching: true}
