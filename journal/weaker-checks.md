@@ -2,7 +2,7 @@
 
 ## The last changes of 0.7.0
 
-This review is by a model that wrote none of the changes from `4cdfc409` to `76b13754`. It wrote the three repairs in bold, and nobody else has reviewed those.
+This review is by a model that wrote none of the changes from `4cdfc409` to `49ee1225`. It wrote the three repairs in bold, and nobody else has reviewed those.
 
 **Read:** the changes to the guarantees, the page on security, the known issues, the simulator's existing files, the drill, and existing tests.
 **Not read:** most new tests, the product's code, healing's oracle, the tests that moved to `ops/folders` (only their names were compared), and the audits in `bench/swarm/archive.go`.
@@ -23,6 +23,7 @@ This review is by a model that wrote none of the changes from `4cdfc409` to `76b
 | Replies at a full interface have another order. Bursts of three pass without a slot. Senders are refused at 1 s. | The rules changed, and the tests follow them as closely as before. |
 | An idle extra route between replicas is replaced after 3.1 s, and not 1.5. | Weaker, and documented. It carries nothing then. |
 | The swarm repeats a write that was `Dropped`, where it stopped. | Sound. That is the protocol, and its audit is unchanged. |
+| In a queue of over 1.5 s, a gateway is told `retry_later`, and a full edge may name 30 s. | Weaker in an overload, and [measured](naming-the-wait.md#the-cost): a lost answer can cost 22.5 s, and not 5. No check was eased. |
 | An archived record may have a second copy. | A stronger promise. |
 | A stolen spare can pose as a replica to operators' commands and backups. | A new exposure, for those who enrol one. Only a rotation ends it, as the page on security says. |
 
