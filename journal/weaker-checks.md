@@ -10,7 +10,7 @@ This review is by a model that wrote none of the changes from `4cdfc409` to `49e
 | change | verdict |
 |---|---|
 | O10 accepts a lost record that the successor's positions have all passed. | Weaker than it needed to be: it would have excused a salvage that lost any position. **Now only MQTT positions may differ.** Seeds 4057 and 4076 of `archive,mqtt` still pass at `3ebbda38`. |
-| A2 follows relistings, of which A1 asks no majority of readers. | A2 is as strict, and also checks where a part ends. The exemption is the product's: `archive switch` asks no replica, which is now a known issue. |
+| A2 follows relistings, of which A1 asks no majority of readers. | A2 is as strict, and also checks where a part ends. The exemption was the product's: `archive switch` asked no replica. [It now does](bugs/archive-switch-asked-no-replica.md), outside the simulator. |
 | The archive's volumes grow, a page has at most 48 rows, and the cache no longer grows. | As strict. The cache is smaller, and pages are about as large. |
 | The model of the backup waits for its offers. A spoiled read with the right bytes counts as a read. | Sound. The first is for at most 2 s. |
 | Shared members end later. The split's oracle decodes only submits. | As strict. Both checks were wrong, and no limit changed. |

@@ -375,6 +375,12 @@ func TestEveryOtherBackupIsWholeWithoutTheArchivesStore(t *testing.T) {
 	a.restoreFrom(following, "--key", key).expectReadingsOf("meters/ --name billing", a.readings)
 	west.eventually("the standby is promoted", func() error { _, err := west.tryCommand("promote", "--rehearsal"); return err })
 	west.expectReadingsOf("meters/ --name billing", a.readings)
+	line := a.folderArgs("archive", "switch", "--from", "/proc/self/cwd", "--key", key) // a path that only the operator has
+	unshared := exec.CommandContext(a.ctx(), line[0], line[1:]...)
+	unshared.Dir = following
+	if said, err := unshared.CombinedOutput(); err == nil || !strings.Contains(string(said), "replica 0: ") {
+		t.Fatalf("a switch to a store that no replica can read gave %v: %s", err, said)
+	}
 	a.command([]string{"archive", "switch", "--from", following, "--key", key})
 	a.expectReadingsOf("meters/7/", a.of(7))
 	a.expectReadingsOf("meters/ --name billing", a.readings)

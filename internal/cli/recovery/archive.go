@@ -84,7 +84,8 @@ func newArchiveSwitchCommand() *cobra.Command {
 		Long: `Have the replicas read the archived records from another backup, or from a copy of the store.
 
 Every backup of the cluster has all of them, once "backup verify" passes. So use this if the
-archive's store is lost or damaged, or is to move. Each replica must be able to read the URL.
+archive's store is lost or damaged, or is to move. Each replica should be able to read the URL,
+and nothing changes unless most can.
 With the archive's own URL, it replaces lost objects where that store has their entries twice.
 
 Nothing is deleted. Where newer records go is set by "retention --archive".`,
@@ -142,6 +143,9 @@ func switchArchive(ctx context.Context, op *cli.Operator, group int, from *backu
 	relistings, lacked, err := from.Relistings(ctx, list, spent, all.Cluster != op.Cluster.ID.String())
 	if err != nil {
 		return err
+	}
+	if err := op.Groups[group].TryRelistings(ctx, relistings); err != nil {
+		return fmt.Errorf("nothing was changed, since most replicas cannot read %s:\n%w", cli.Quote(from.Store.String()), err)
 	}
 	kept := salvage.SharedArchive{Store: from.Store.String()}
 	for _, r := range relistings {

@@ -4,7 +4,9 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"corvale.example/harrowgate/internal/base/flat"
@@ -142,6 +144,25 @@ func (c *Client) Volumes(ctx context.Context) (archived.List, wire.Commit, error
 	}
 	d := flat.NewDecoder(bufio.NewReader(bytes.NewReader(v.List)))
 	return archived.Decode(d), v.Spent, d.Err()
+}
+
+// TryRelistings fails unless most of the replicas can read the store that relistings name.
+func (c *Client) TryRelistings(ctx context.Context, all []archived.Relisting) error {
+	at := slices.IndexFunc(all, func(r archived.Relisting) bool { return len(r.Labels) > 0 })
+	if at < 0 {
+		return nil
+	}
+	var failures []error
+	answers := askAll[struct{}](ctx, c.replicas, workTimeout, pathTryVolume, all[at].Append(nil))
+	for index, a := range answers {
+		if a.Err != nil {
+			failures = append(failures, fmt.Errorf("replica %d: %w", index, a.Err))
+		}
+	}
+	if len(failures) > len(answers)/2 {
+		return errors.Join(failures...)
+	}
+	return nil
 }
 
 // Relist commits relistings, in order. It may be repeated.

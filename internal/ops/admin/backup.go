@@ -24,6 +24,7 @@ const (
 	pathBackupTap = "/v1/backup/tap"
 	pathVolumes   = "/v1/backup/volumes"
 	pathRelist    = "/v1/backup/relist"
+	pathTryVolume = "/v1/backup/try-volume"
 	pathReplaced  = "/v1/backup/replaced"
 
 	// BackupLate is how far behind a following backup may be before status warns.
@@ -43,6 +44,8 @@ type BackupBackend interface {
 	// Volumes and Relist return ErrNotPrimary on any replica but the primary. Relist takes encoded archived.Relistings.
 	Volumes(ctx context.Context) (Volumes, error)
 	Relist(ctx context.Context, encoded [][]byte) error
+	// TryRelisting reads the head of its first volume from its store, as a reader would.
+	TryRelisting(ctx context.Context, encoded []byte) error
 }
 
 // A Backup is what a following backup has told a group's primary of itself.
@@ -140,6 +143,9 @@ func (s *server) routeBackups(mux *http.ServeMux) {
 	mux.Handle("POST "+pathVolumes, handle(s, func(ctx context.Context, _ call[struct{}]) (Volumes, error) { return backend.Volumes(ctx) }))
 	mux.Handle("POST "+pathRelist, handle(s, func(ctx context.Context, c call[[][]byte]) (struct{}, error) {
 		return struct{}{}, backend.Relist(ctx, c.body)
+	}))
+	mux.Handle("POST "+pathTryVolume, handle(s, func(ctx context.Context, c call[[]byte]) (struct{}, error) {
+		return struct{}{}, backend.TryRelisting(ctx, c.body)
 	}))
 	mux.HandleFunc("GET "+pathBackupTap, func(w http.ResponseWriter, r *http.Request) {
 		operator, err := pki.PeerIdentity(*r.TLS)

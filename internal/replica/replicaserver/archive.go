@@ -68,13 +68,25 @@ func (s *stores) entries(_ context.Context, from vsr.Op) ([]vsr.Entry, error) {
 		return nil, nil
 	}
 	v := &volumes[at]
-	entries, err := volume.ReadFrom(volume.Direct(func(name string, offset, length int) ([]byte, error) {
-		return s.read(coldlog.Request{Store: v.Store, Name: name, Offset: offset, Length: length})
-	}), &v.Label, from, tapBytes)
+	entries, err := volume.ReadFrom(s.direct(v.Store), &v.Label, from, tapBytes)
 	if err != nil {
 		return nil, fmt.Errorf("in the archive %s, %w", v.Store, err)
 	}
 	return entries, nil
+}
+
+func (s *stores) direct(store string) volume.Direct {
+	return func(name string, offset, length int) ([]byte, error) {
+		return s.read(coldlog.Request{Store: store, Name: name, Offset: offset, Length: length})
+	}
+}
+
+func (b backend) TryRelisting(ctx context.Context, encoded []byte) error {
+	r, err := archived.ReadRelisting(encoded)
+	if err == nil && len(r.Labels) > 0 {
+		_, err = volume.Open((&stores{life: ctx}).direct(r.Store), &r.Labels[0])
+	}
+	return operatorError(err)
 }
 
 func (b backend) Volumes(context.Context) (admin.Volumes, error) {
