@@ -124,3 +124,26 @@ Its one run of 700 writers with 1,300 B gave 86,000 writes/s against 0.6.0's 99,
 
 Go's monitoring thread alone is a tenth of the servers' time in W1. `GODEBUG=schedtrace=2000000000` keeps it from the deep sleep after which it naps for 20 µs at a time: 53.5 µs against 56.8, in one busy pair.
 That is a side effect of a setting for debugging, and a processor could then stay in a system call for 20 ms, so it is not in the product.
+
+## Against 0.6.0, with all of these changes
+
+`588920b0` and `9cc0fc74` ran in turn, three times each, on an idle machine of 32 cores, with `-window 4s`. Every count of records matched.
+
+| thousand writes/s | 0.6.0 | `588920b0` |
+|---|---|---|
+| W1 | 233, 232, 242 | 242, 220, 226 |
+| W2 | 1,066, 1,173, 1,113 | 1,133, 1,104, 935 |
+| W1 with 700 writers of 1,300 B | 113, 120, 125 | 120, 117, 108 |
+| W1 with 90 writers of 9 kB | 20.5, 20.7, 21.4 | 21.1, 19.9, 19.5 |
+| W1 with one writer | 0.80, 0.82, 0.86 | 0.85, 0.85, 0.89 |
+| W1 by HTTPS | 140, 132, 140 | 140, 140, 141 |
+
+No row's ranges lie apart, so writers that wait for each answer have gained nothing that these runs can show.
+
+The same runs had `drill bench/scenarios/everyday.toml`, with logs in memory, and passed its audit. **Its far tail has become longer,** and that is not traced.
+
+| the meters' writes, in ms | 0.6.0 | `588920b0` |
+|---|---|---|
+| p99 | 127, 126, 126 | 127, 127, 127 |
+| p99.9 | 174, 172, 172 | 184, 184, 184 |
+| the slowest | 245, 247, 251 | 336, 338, 322 |
