@@ -103,16 +103,16 @@ func (r Appraiser) Position(p *wire.Position) Appraisal {
 }
 
 func (r Appraiser) screen(p *wire.Position) Use {
-	if r.st.entry.Format.Has(rule.ReleaseByTopic) && r.st.needsNoLog(r.st.ownPosition(p), p) {
+	if r.st.entry.Format.Has(rule.ReleaseByTopic) && r.needsNoLog(r.st.ownPosition(p), p) {
 		return NoUse
 	}
 	return SomeUse
 }
 
 // needsNoLog reports whether an operation on a position, which is nil if its sender has none, is of NoUse.
-func (st *State) needsNoLog(c *consumer, p *wire.Position) bool {
+func (r Appraiser) needsNoLog(c *consumer, p *wire.Position) bool {
 	// DecodePosition says when there is no name.
-	return len(p.Name) == 0 || c != nil && p.Op == wire.PositionAdvance && p.Commit != 0 && st.isSettled(c, p)
+	return len(p.Name) == 0 || c != nil && p.Op == wire.PositionAdvance && p.Commit != 0 && r.st.isSettled(c, p)
 }
 
 // Reader rates a step that the running command's credential must take before it can read.
@@ -200,7 +200,7 @@ func (r Appraiser) position(p *wire.Position) Appraisal {
 	}
 	c := r.st.ownPosition(p)
 	switch {
-	case r.st.needsNoLog(c, p):
+	case r.needsNoLog(c, p):
 		return Appraisal{Use: NoUse}
 	case c == nil && r.namesPin(p):
 		return Appraisal{Use: Unblocks}

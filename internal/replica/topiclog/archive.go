@@ -105,8 +105,8 @@ func (st *State) archivedGaps() wire.Commit {
 }
 
 // showGaps gives readers the gaps between records. A gateway that has had its old commands then gets to a new one without the store.
-func (st *State) showGaps() {
-	l, gaps := st.release.ledger, st.release.gaps.clone()
+func (r *release) showGaps() {
+	l, gaps := r.ledger, r.gaps.clone()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.gaps = gaps
@@ -126,6 +126,6 @@ var ListingSection = checkpoint.Section[*State]{
 	},
 	Load: func(st *State, d *flat.Decoder) {
 		st.release.listing = listing{wire.Commit(d.Uint()), wire.Commit(d.Uint())}
-		st.showGaps()
+		st.release.showGaps()
 	},
 }

@@ -80,7 +80,7 @@ func (st *State) releaseTopics(n, mostNew int) {
 		r.ledger.passed(r.bound.commit)
 		r.sparing.done = r.cut.commit
 		if r.listing.done = r.listing.current; r.listing.done > st.Floor() {
-			st.showGaps()
+			st.release.showGaps()
 		}
 		r.gaps.ease(st.entry.Time)
 		st.forgetDiscards()

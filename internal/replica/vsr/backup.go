@@ -87,7 +87,7 @@ func (r *Replica) onPrepare(m *Prepare) {
 	for _, e := range m.Entries {
 		b.streaming = true
 		b.lateness = max(0, b.lateness-(r.cfg.Heartbeat/2+b.lateness)/(patienceStep*resendOneIn))
-		r.entryBytes += (int64(e.Size()) - r.entryBytes) / 16
+		r.entrySize.streamed(&e)
 		b.head = max(b.head, e.Op)
 		if b.far {
 			r.accept(e) // kept for later, it would take the room of what is fetched

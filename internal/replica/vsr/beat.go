@@ -104,7 +104,7 @@ func (r *Replica) secondComplaints() {
 	heard := func(i int) bool { return r.live(i) && r.now-r.peers[i].heard < r.cfg.Silence }
 	complains := func(i int) bool { return heard(i) && r.peers[i].Complaining && r.peers[i].Member }
 	silent := r.now-r.peers[r.cfg.primaryOf(r.meta.View)].heard >= r.cfg.Silence
-	if others := r.count(complains); silent && others >= 2 && others == r.cfg.quorum()-1 && others == r.count(heard) {
+	if others := r.cfg.count(complains); silent && others >= 2 && others == r.cfg.quorum()-1 && others == r.cfg.count(heard) {
 		r.pulse.slack, r.backup.patience = 0, r.now
 	}
 }

@@ -26,7 +26,7 @@ func (r *Replica) catchUp() {
 		b.far, b.window, b.lender = false, window[Entry]{}, lender{}
 		return
 	}
-	lacks := int64(b.commit-min(b.commit, b.match)) * r.entryBytes
+	lacks := int64(b.commit-min(b.commit, b.match)) * r.entrySize.bytes
 	// Far behind, it only fetches. New entries would queue on its link until it fetched them too.
 	// Fetching trails by a round trip, and it takes another for new entries to come again.
 	late := r.health.Lateness(b.match, 2*r.peers[r.cfg.primaryOf(r.meta.View)].distance(&r.cfg))
@@ -61,7 +61,7 @@ func (r *Replica) catchUp() {
 		b.skipped, r.transfer.optional = true, true
 	default:
 		b.window.pull(r, &want{
-			span: opSpan(b.match+1, through), unit: r.entryBytes, room: r.cfg.PipelineBytes, urgent: needed, background: b.far,
+			span: opSpan(b.match+1, through), unit: r.entrySize.bytes, room: r.cfg.PipelineBytes, urgent: needed, background: b.far,
 			due: r.due, reach: r.reach, request: r.requestEntries,
 		})
 	}
@@ -119,7 +119,7 @@ func (r *Replica) onFetched(from int, m *Fetched) {
 		return
 	}
 	asked := b.window.answered(r, from, uint64(m.From), len(m.Entries) > 0)
-	r.measure(m.Entries)
+	r.entrySize.fetched(m.Entries)
 	for _, e := range m.Entries {
 		r.receive(e)
 	}
@@ -145,16 +145,5 @@ func (r *Replica) onFetched(from int, m *Fetched) {
 		// The entry after it would prove that copy.
 		b.probe, b.probed = m.From+1, r.now
 		r.host.Send(from, &Fetch{From: b.probe, Through: b.probe})
-	}
-}
-
-// measure learns how large entries are from some that were fetched together.
-func (r *Replica) measure(entries []Entry) {
-	if len(entries) > 0 {
-		var bytes int64
-		for i := range entries {
-			bytes += int64(entries[i].Size())
-		}
-		r.entryBytes = (r.entryBytes + bytes/int64(len(entries))) / 2
 	}
 }

@@ -96,3 +96,13 @@ func (c Config) Forbearance() time.Duration {
 func (c *Config) quorum() int { return c.Replicas/2 + 1 }
 
 func (c *Config) primaryOf(v View) int { return int(v % View(c.Replicas)) }
+
+// count returns of how many replicas something is true.
+func (c *Config) count(is func(i int) bool) (n int) {
+	for i := range c.Replicas {
+		if is(i) {
+			n++
+		}
+	}
+	return n
+}

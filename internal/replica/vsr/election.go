@@ -90,7 +90,7 @@ func (r *Replica) considerStanding() {
 	warm := r.member() && members >= r.cfg.quorum()
 	stuck := members < r.cfg.quorum() || r.now-e.governed > 8*r.timeout()
 	cold := everyone && damaged < r.cfg.quorum() && stuck && r.hasNewestLog() && r.HasApplied()
-	if !warm && !cold || r.count(r.isRival) > 0 {
+	if !warm && !cold || r.cfg.count(r.isRival) > 0 {
 		e.agreed = false
 		return
 	}
@@ -315,11 +315,11 @@ func (r *Replica) watchCandidacy() {
 	newer := func(i int) bool {
 		return r.isLiveMember(i) && r.peers[i].Able && r.log.head().Stamp().Before(r.peers[i].Head)
 	}
-	if r.outreached() || r.count(newer) > 0 {
+	if r.outreached() || r.cfg.count(newer) > 0 {
 		e.deadline = min(e.deadline, r.now+r.timeout()+r.tempo().quorumTrip()) // a better candidate waits for this one
 	}
 	saving := func(i int) bool { return r.live(i) && r.peers[i].Saving && r.peers[i].View == r.meta.View }
-	if !r.viewSaved() || r.count(saving) > 0 {
+	if !r.viewSaved() || r.cfg.count(saving) > 0 {
 		e.saving = r.now
 	}
 	if r.now >= max(e.deadline, min(e.deadline+r.tempo().voteTime(e.invite.Cold), e.saving+r.timeout()+r.tempo().quorumTrip())) {

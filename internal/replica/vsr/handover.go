@@ -80,7 +80,7 @@ func (r *Replica) chooseHeir(to int, firm bool) error {
 	}
 	// After a cold start the others may still be catching up. An heir would lose its election,
 	// and the next cold start would begin their work again.
-	if 1+r.count(r.isLiveMember) < r.cfg.quorum() {
+	if 1+r.cfg.count(r.isLiveMember) < r.cfg.quorum() {
 		return errors.New("too few replicas have rejoined to choose another primary")
 	}
 	best := -1
@@ -110,17 +110,7 @@ func (r *Replica) readyToLead(i int) bool {
 
 // othersCanElect also goes by the word of a peer that reaches a quorum, of which this replica may hear only a part.
 func (r *Replica) othersCanElect() bool {
-	return r.count(r.readyToLead) >= r.cfg.quorum() || r.outreached()
-}
-
-// count returns of how many replicas something is true.
-func (r *Replica) count(is func(i int) bool) (n int) {
-	for i := range r.cfg.Replicas {
-		if is(i) {
-			n++
-		}
-	}
-	return n
+	return r.cfg.count(r.readyToLead) >= r.cfg.quorum() || r.outreached()
 }
 
 // handOver tells the heir to stand once it holds the whole log, and ends a handover that is overdue.

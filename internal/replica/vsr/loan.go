@@ -98,7 +98,7 @@ func (r *Replica) stashAfter(op Op) {
 	// A window asks for a large entry only if it is the first that is wanted.
 	if gap, _ := w.gap(wanted, r.now); gap.from < gap.end && !w.overflowed {
 		w.pull(r, &want{
-			span: span{gap.from, wanted.end}, unit: r.entryBytes, room: r.cfg.PipelineBytes, background: true,
+			span: span{gap.from, wanted.end}, unit: r.entrySize.bytes, room: r.cfg.PipelineBytes, background: true,
 			reach: r.reach, request: r.requestEntries,
 		})
 	}

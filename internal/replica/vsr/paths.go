@@ -118,7 +118,7 @@ func (r *Replica) blocked() bool { return r.lacksQuorum(func(int) bool { return 
 
 // lacksQuorum counts the replicas that could store an entry just now, and whose paths pass a further test.
 func (r *Replica) lacksQuorum(trusted func(peer int) bool) bool {
-	return r.count(func(i int) bool {
+	return r.cfg.count(func(i int) bool {
 		if i == r.cfg.Index {
 			return !r.diskStalled()
 		}
@@ -129,7 +129,7 @@ func (r *Replica) lacksQuorum(trusted func(peer int) bool) bool {
 
 // unsteady reports whether this replica has steady paths to less than a quorum.
 func (r *Replica) unsteady() bool {
-	return r.count(func(i int) bool { return r.paths.from[i].steady(r.now) }) < r.cfg.quorum()
+	return r.cfg.count(func(i int) bool { return r.paths.from[i].steady(r.now) }) < r.cfg.quorum()
 }
 
 // outreached reports whether a peer that could lead has better paths than this replica. One hiccup deposes
@@ -140,7 +140,7 @@ func (r *Replica) outreached() bool {
 	if !hindered && (!unsteady || r.mode == leading) {
 		return false
 	}
-	return r.count(func(i int) bool {
+	return r.cfg.count(func(i int) bool {
 		return r.isLiveMember(i) && r.peers[i].Able && (r.peers[i].Unhindered || hindered && unsteady)
 	}) > 0
 }

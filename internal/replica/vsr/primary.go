@@ -230,8 +230,8 @@ func (r *Replica) watchQuorum() {
 	if r.mode != leading {
 		return
 	}
-	p, backers := &r.primary, 1+r.count(r.backs)
-	passed := r.count(func(i int) bool { return r.live(i) && r.peers[i].View > r.meta.View && r.peers[i].Complaining }) > 0
+	p, backers := &r.primary, 1+r.cfg.count(r.backs)
+	passed := r.cfg.count(func(i int) bool { return r.live(i) && r.peers[i].View > r.meta.View && r.peers[i].Complaining }) > 0
 	switch {
 	case backers < r.cfg.quorum():
 		if r.now-p.quorate > r.silence()+r.timeout()+r.tempo().quorumTrip() {

@@ -70,7 +70,7 @@ func (r *Replica) mendHistory() {
 		return
 	}
 	m.window.pull(r, &want{
-		span: opSpan(max(first, m.filling), last), unit: r.entryBytes, room: stashChunks * int64(r.cfg.ChunkBytes), background: true,
+		span: opSpan(max(first, m.filling), last), unit: r.entrySize.bytes, room: stashChunks * int64(r.cfg.ChunkBytes), background: true,
 		reach: func(i int, p *peer) uint64 { return uint64(r.repairLimit(i, p.View, p.Commit)) + 1 },
 		request: func(piece span, bytes int) Message {
 			return &Fetch{From: Op(piece.from), Through: Op(piece.end - 1), Repair: true, Bytes: int64(bytes)}
@@ -110,7 +110,7 @@ func (r *Replica) onRepair(from int, f *Fetched) {
 	if m.window.answered(r, from, uint64(f.From), len(entries) > 0) && len(entries) == 0 && f.From == m.from {
 		m.misses++
 	}
-	r.measure(entries)
+	r.entrySize.fetched(entries)
 	for _, e := range entries {
 		// A late copy of what is already being stored could crowd out the next entry, which would be asked for without end.
 		if e.Op >= max(m.from, m.filling) {

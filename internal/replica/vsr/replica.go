@@ -55,9 +55,9 @@ type Replica struct {
 	commit Op
 	roster Roster // of the committed log, as far as this run has seen it
 
-	peers      peerTable
-	paths      paths
-	entryBytes int64 // about the size of recent entries
+	peers     peerTable
+	paths     paths
+	entrySize entrySize
 
 	asideUntil time.Duration // see StepAside
 
@@ -85,7 +85,7 @@ type Replica struct {
 // New returns a replica that starts from what its disk held. Check Err.
 func New(cfg Config, host Host, disk Disk, machine Machine, health Health, found Recovered) *Replica {
 	r := &Replica{cfg: cfg.withDefaults(), host: host, disk: disk, machine: machine, health: health, now: host.Now()}
-	r.boot, r.entryBytes = host.Random(), HeaderSize
+	r.boot, r.entrySize.bytes = host.Random(), HeaderSize
 	r.meta = found.Meta
 	r.meta.View = max(r.meta.View, found.Head.View)
 	r.meta.Whole = r.meta.Whole && !found.Damaged

@@ -111,7 +111,7 @@ func (r *Replica) sourceOutdone() bool {
 		t.steady = r.now
 	}
 	better := func(i int) bool { return !t.tried[i] && r.offersCheckpoint(i) && r.paths.from[i].steady(r.now) }
-	return r.now-t.steady > t.steady-t.chosen && r.count(better) > 0
+	return r.now-t.steady > t.steady-t.chosen && r.cfg.count(better) > 0
 }
 
 // askForCheckpoint keeps asking one peer, which may be writing a new checkpoint:

@@ -15,7 +15,7 @@ type retrier struct {
 
 // keepsUnreadable reports whether the disk must stay as it is, since a change would make its provisional damage final.
 func (r *Replica) keepsUnreadable() bool {
-	return r.disk.Provisional() && r.count(r.canBeReliedOn) < r.cfg.quorum()
+	return r.disk.Provisional() && r.cfg.count(r.canBeReliedOn) < r.cfg.quorum()
 }
 
 // votesUnsaved reports whether the replica answers its invitation though the view is not on its disk. Waiting could be for ever,
@@ -47,7 +47,7 @@ func (r *Replica) canBeReliedOn(i int) bool {
 		return r.isStillWhole(other) && !o.LacksOld && !o.LacksNew && !o.Note.Unchecked &&
 			(other == i || o.Commit >= doubted || o.Head.Op >= doubted && o.Head.View >= p.Head.View)
 	}
-	return r.isStillWhole(i) && r.count(covers) > 0
+	return r.isStillWhole(i) && r.cfg.count(covers) > 0
 }
 
 // isStillWhole reports whether a peer has said that its disk is whole since it heard this run. An earlier
@@ -60,7 +60,7 @@ func (r *Replica) isStillWhole(i int) bool {
 // OthersHoldTheLog reports whether a quorum of other replicas have rejoined, and so have had no hole since they started.
 // They know which entries each of their segments has, and keep it until those very entries have been replaced.
 func (r *Replica) OthersHoldTheLog() bool {
-	return r.count(func(i int) bool { return r.canBeReliedOn(i) && r.peers[i].Member }) >= r.cfg.quorum()
+	return r.cfg.count(func(i int) bool { return r.canBeReliedOn(i) && r.peers[i].Member }) >= r.cfg.quorum()
 }
 
 func (t *retrier) postpone(cfg *Config, now time.Duration) {

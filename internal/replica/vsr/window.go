@@ -117,7 +117,7 @@ func (w *window[T]) expire(r *Replica, want *want) {
 	w.asked = slices.DeleteFunc(w.asked, func(p piece) bool {
 		w.wide = w.wide || r.now-p.sent > r.cfg.Heartbeat
 		moves := (r.live(p.to) || p.arriving && r.peers[p.to].up) && r.now-p.moved < r.patienceWith(p.to)
-		outdone := w.slow[p.to] && r.count(func(i int) bool { return mine[i] == 0 && !w.slow[i] && w.holds(r, want, i, p.from) }) > 0
+		outdone := w.slow[p.to] && r.cfg.count(func(i int) bool { return mine[i] == 0 && !w.slow[i] && w.holds(r, want, i, p.from) }) > 0
 		if moves && !outdone {
 			return p.end <= want.from
 		}
@@ -174,7 +174,7 @@ func (w *window[T]) source(r *Replica, want *want, from uint64) int {
 // preferring narrows a choice of peers by the first further test that any of them passes.
 func (r *Replica) preferring(possible func(peer int) bool, tests ...func(peer int) bool) func(peer int) bool {
 	for _, passes := range tests {
-		if both := func(i int) bool { return possible(i) && passes(i) }; r.count(both) > 0 {
+		if both := func(i int) bool { return possible(i) && passes(i) }; r.cfg.count(both) > 0 {
 			return both
 		}
 	}

@@ -19,10 +19,10 @@ var siteBugs = []bug{
 var siteUnitBugs = map[bug][]string{
 	{"sites: old doubts hide new stalls", vsrPaths, " || hindered && unsteady)", ")"}: unitTest(
 		"replica/vsr", "TestWhereAllPathsAreInDoubt"),
-	{"sites: a candidate that cannot win keeps its turn", "internal/replica/vsr/election.go", "r.count(newer) > 0", "r.count(newer) < 0"}: unitTest(
+	{"sites: a candidate that cannot win keeps its turn", "internal/replica/vsr/election.go", "r.cfg.count(newer) > 0", "r.cfg.count(newer) < 0"}: unitTest(
 		"replica/vsr", "TestACandidateWithAnOlderLog"),
 	{"sites: entries are fetched over a path that keeps stalling", "internal/replica/vsr/window.go", " && r.paths.from[i].steady(r.now)", ""}: unitTest(
 		"replica/vsr", "TestEntriesAreFetchedOverASteadyPath"),
-	{"sites: a checkpoint trickles in for good", "internal/replica/vsr/transfer.go", "r.count(better) > 0", "r.count(better) < 0"}: unitTest(
+	{"sites: a checkpoint trickles in for good", "internal/replica/vsr/transfer.go", "r.cfg.count(better) > 0", "r.cfg.count(better) < 0"}: unitTest(
 		"replica/vsr", "TestACheckpointsSourceIsGivenUp"),
 }
