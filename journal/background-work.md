@@ -42,3 +42,15 @@ Now it is 18.6 and 21.2 s, where the bytes and the bandwidth allow 14.6: the lim
 - **That an unused allowance may grow.** Work that began then filled the links before any wait showed. It now grows only as it is used.
 - **That a replica which replays its log reaches the end.** It read from the disk up to where memory had begun, which had moved on by then, and so stayed a tail behind for good.
 - **That a fetch may begin with large pieces.** A thin link has no room for a window of them beside the live log.
+
+## The rules as built
+
+### Background work
+
+Catching up, rebuilding, and reading for consumers that are behind take what commits leave of the machines that the quorum needs. Each replica has an allowance of bytes a second for such work.
+It shrinks while writes wait 30 ms longer than they do without that work, and grows otherwise. It is never less than a sixteenth of the rate of the log, nor than what keeps one fetch or read running for a quarter of the time.
+Work that touches no needed machine is not limited. Nor is catching up while commits wait for it, or reading for an edge's feed, which all its listeners wait for. And while writes queue, the nearest replica that is behind may fetch a quarter faster than the log grows,
+since they may be queueing for a slow backup whose place it could take.
+While the allowance holds readers back, reads that have waited under a second go first, and those that have waited 3 s are refused, since their edges have given them up.
+
+If the other replicas cannot feed them all at once, replicas that are behind catch up one at a time. The nearest fetches first, for as long as it gains slowly. Meanwhile the others get the least allowance, and readers as much as the log grows by. Once it is in step it is a spare, and feeds the next.

@@ -161,3 +161,81 @@ On the three cores, with the first row's 1.6 million writes from a fleet of a mi
 
 So that restore ran at 28% of the disk's rate for zeros. Its only checkpoint was an early one, so it applied nearly all of the log, on one core. That is the likely limit, but no profile was taken.
 Parsing entries ahead on a second core gained nothing there: 3.30, 3.00 and 2.86 s without it, and 20.2, 3.03 and 2.88 s with it. Those ten lines were not kept.
+
+## The rules as built
+
+### A round
+
+At each whole second, for each group, the backup process:
+
+1. Asks the primary how far the log is committed, and for any new revocations, names and splits. The primary first confirms that it still leads. The same call reports the backup's progress, for `status`. If the log has been quiet for 2 s, the primary first logs an entry that changes nothing, which dates the log's end.
+2. Copies the new entries from a replica that is not the primary, with the follower of `internal/replica/moving`. It stores them in pieces of 8 MiB, up to eight at a time. On a slow link that falls to one piece of 1 MiB.
+3. Stores the catalog. Groups that wait for that at the same time share one.
+
+An object is stored before a catalog lists it, and deleted only after a stored catalog has ceased to. So a crash at any step leaves a whole backup, and some garbage that a later run deletes.
+Each object is one request, so no partial upload remains.
+
+### When the store fails
+
+A request that has failed may still take effect, at any later time.
+
+| rule | what it prevents |
+|---|---|
+| Each catalog has a new name, and only the newest [counts](../docs/internals/backups.md#one-writer). | A late request, or an earlier writer, setting the catalog back |
+| No name of a log, a checkpoint or facts is used for two contents. The numbers of chains and facts are in a stored catalog before they are used. | A late request overwriting a newer object |
+| After any failed write but a refusal, the writer drops all that it has not saved, and goes on from the stored catalog. | Listing objects that a vanished store only seemed to take |
+| A request that gets 429, 503 or 409 is repeated for 10 s, and a checkpoint's for 5 minutes. The round then fails, and the writer keeps its unsaved changes. | A limit on requests costing work |
+| A folder takes objects only in the directory where the writer last found its backup. | Writing beneath a mount point |
+| A call fails when it has moved nothing: for 10 s before an answer, 30 s within one, and up to two minutes in an upload or a folder. A file call that hangs is abandoned. | Hanging, and giving up on a slow link |
+
+### One writer
+
+Each catalog is an **edition**, named `catalogs/TERM-WRITER-SERIAL`. Both numbers count down, so a listing gives the newest first. An edition with the serial 0 is an empty **claim**. Readers take the first edition that is no claim.
+
+| to | a writer |
+|---|---|
+| take over, or go on after a failure | Stores a claim to a term above all that are listed, lists again, and only then reads the catalog. |
+| store a catalog | Checks that its last edition is still there, stores the next, and lists. It acts on that catalog only if it is first. |
+| prune | Stores the pruned catalog twice, so that a spare exists. It deletes older editions, and then the objects that neither lists. |
+
+So either the old writer sees the claim, or the new one sees the old one's last catalog. The first name is never deleted, and no step relies on a name being free, so a paused writer can add only editions that sort after the catalog.
+A writer ends when it finds another's catalog. A bare claim stops it for only 3 s, since that process may have died.
+During a takeover, a reader may see one last catalog of the old writer that the new one does not go on from. All that it lists is stored, and the new writer copies those entries again.
+
+Until the cluster is in format 7, the catalog is the one object `catalog`, as release 0.6.0 needs. It is replaced only if it is as the writer last saw it. S3 checks that with `If-Match`. In a folder, each writer deletes any other's unfinished file, compares, and renames.
+At the switch, the writer gives that object the version 2 on the same condition, which ends any writer of 0.6.0. After its first edition it replaces the object with a signpost, at which 0.6.0 fails and says to upgrade.
+
+### Chains and bases
+
+A **chain** is an unbroken stretch of one group's log. A group gets another if it is salvaged, if it deletes entries before they are copied, or if damage is found in the copy.
+A first copy begins with the entries that the group is about to delete. If it is outrun before it has any time since the backup began, its chain is a **false start**: its times can be restored, but it leaves no gap, and a whole replay begins after it.
+Of several chains that have a time, a restore takes the oldest that is not damaged. A chain does not offer the times that a salvage cut out of its log. `Catalog.Plans` decides that for restores, pruning, `verify` and standbys alike.
+
+The date falls when the replicas' clocks are set back, so a chain lists its **rises**: the stretches in which it does not, each with its longest leaps. A time belongs to one rise. A restore, a replay and pruning first find that rise, and compare dates only within it.
+
+A **base** is a checkpoint from which a restore can begin. The log is also the message store, so a base needs the entries that were retained when it was copied, and not only those after it.
+A new base is due once the log since the last one has reached both 256 MiB and four times a base's size. It is also due after six hours or a quarter of `--keep`, if the replica has written a newer checkpoint. Older bases are thinned, to at most six hours apart.
+A restore can use a base only once the chain has reached the entry that was applied when the base was copied, so a backup without `--follow` goes on until then.
+
+### A standby
+
+A standby's node has `standby.json` in its folder. A replica then stores and applies its group's chain under the new cluster's id, and checkpoints and trims as any other. Its data folder is marked as not [whole](../docs/internals/glossary.md#replication), so it could start no cluster. It reads 4 MiB of that folder again each second, and copies damaged entries anew. `promote` takes three steps:
+
+1. Each replica reads the rest of the backup, and then stops following. `promote` waits until one of each group has it all, however slow the link. It goes on without the rest only once the store fails, or sends nothing for 5 s.
+2. `promote` carries the rest of the furthest replica's log to those that are behind: up to 4 MiB to each, and more until a majority has it all. They then add one seam, after its last entry. A damaged log gets another seam, so the one that has lost least is chosen. The outcome is saved in the operator's folder, with the nodes that have yet to be told.
+3. Each node gets a new certificate, deletes `standby.json` and goes on as an ordinary one. The replicas with the seam go first, and each refuses if another promotion has taken that off. Nothing else starts until one of them has, in every group.
+
+A replica lacks the seam if it was down, is damaged, or is behind all that the furthest one retains. It empties its folder when it starts, so `promote` sees to it that most of a group keep a copy. If too few have started with the seam, it starts only as many others as make a majority. The rest are *reserves*: they stay standbys until a majority has all of the promoted log.
+
+If no node can have started, a second `promote` has the replicas cut the seam off their logs, and begins again at step 1. Otherwise it repeats only step 3.
+
+After a split of the old cluster, `standby grow` takes the map from the waiting replicas, and makes the folders of one more group. That group follows its parent's chain up to the split until the backup has a chain of its own. The edges learn of it when `promote` tells them to start.
+
+Only the certificates of step 3 carry the statement that the parent is replaced. The number of a standby's [lineup](../docs/internals/lineups.md) is ten above its parent's, and its edges are numbered from the next hundred, because the parent's later resizes and removals reach it with the log.
+
+### Tests
+
+    go test ./internal/backup/... -short
+    go test ./internal/backup -seeds 200
+
+They fail the store at every call in turn: without effect, with effect at once or later, by refusing, and by making it vanish. They pause each of two writers at every call. They check the whole backup after every change to it. The seeded test adds splits, resizes and salvages, and restores every time that is offered. The tests of S3 need SeaweedFS's `weed` on the `PATH`.

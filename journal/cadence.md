@@ -51,3 +51,29 @@ So turns save about a tenth. Two later runs with them took 40.0 and 37.4 µs, so
 
 An edge's groups share its door, which goes by the least patient. A group that had had no write, or only a lone one, counted as in a hurry for ever. A group for commands is often such a one, and kept the door from resting over 1 ms.
 Its patience now lapses 50 ms after its last write. That was found by reading, and was not timed.
+
+## The rules as built
+
+### How often
+
+A batch or an entry costs packets, wake-ups and syncs however small it is, so a command may wait for others. Its **patience** is a sixteenth of its credential's usual time between commands at this edge, rounded down:
+
+| usual time between commands | least time between the edge's batches | between the primary's entries |
+|---|---|---|
+| 128 ms or more, or not known | 2 ms | 4 ms |
+| from 48 ms | 2 ms | 1.5 ms |
+| from 16 ms | 1 ms | 0.5 ms |
+| less, or four times in a row under 20 ms | none | none |
+
+A batch has the least patience of its commands, and an entry that of its batches. So a fast writer takes the waiting commands along, and is itself slowed only for its first few writes.
+Nothing waits for company at an edge where only one credential has written for 16 ms, while writes queue for the grant, or when batches are sent again to a new primary.
+While all senders are patient, the datagram door reads its sockets up to 3 ms apart.
+The primary's wait ends at its next event, which is at most 5 ms later. An edge follows its 4,096 most frequent senders, in 64 KiB.
+
+An edge with about 2,000 to 70,000 writes a second for one group, all from the first row, sends them in **turns**, 6.5 to 8 ms apart, and its door reads just before each. The primary makes one entry of a turn from every such edge, and waits up to 9 ms after an edge's last.
+It tells those that came early, which put their next turns off. So they come together, and a write waits only at its edge. [The journal](cadence.md) has the measurements.
+
+A grant also sets a **pace**: a busy edge leaves 0.2 ms for every connected edge between small batches, and at most a quarter of the trip aimed for. With under five edges there is no pause.
+
+Where [groups](../docs/reference/groups.md) share machines, the pace is multiplied by the most groups on any one of a group's machines, up to 10 ms. Each edge counts them from the addresses that it dials, and tells the replicas with its pings.
+Such a group's primary also leaves that time between entries that are not full, unless its last entry held a single batch. So four groups on five machines make about as many packets and syncs as one.

@@ -62,3 +62,31 @@ so the cluster was a copy short. This was a real loss, which [the model](model-c
 | **End it unless retention has released every unproved entry** (`10f34dc`) | It is the rule by which a transfer begins. |
 
 That commit alone mends the seed.
+
+## The rules as built
+
+### Catching up and repair
+
+| what is missing | how it comes |
+|---|---|
+| recent entries | from the rejoined backups that have them, or else the primary |
+| everything, or entries that retention has released | a peer's checkpoint, in chunks, resumed across lost connections and most view changes; then the retained entries before it |
+| a damaged entry | fetched from any peer that knows it to be committed, even with no primary; or from the primary, once the log links to its view |
+
+All three keep up to four requests at a peer, of up to 1 MiB each, and make them smaller when they queue. Where one entry is already too large for that, they make fewer.
+A request whose answer has begun to arrive is not repeated while its bytes keep coming, however slow the link is. Entries come from one
+peer while that is quick, and otherwise from all the backups. A checkpoint has one source, which first writes a new one if more than 32 MiB of log follow its last. One of 256 MiB or more is sent as it is, unless more than its own size follows.
+The source keeps two. It puts off the one that would delete a checkpoint which is being fetched, unless its disk is short or another peer needs a new one. It then sends the rest from memory, if the checkpoint is at most 256 MiB.
+
+A checkpoint takes the place of any entries that are not known to be the primary's, and one of those may be committed. So a transfer begins only if the log has none, or they are released or known to be wrong.
+A change of view makes every entry beyond the commit unproved again, and so ends a transfer unless retention has released them all.
+
+A backup that lacks over 32 MiB or 250 ms of the log is sent no new entries until it lacks half of that. Its fetching [yields to commits](../docs/internals/health.md#background-work). If no backup is spare it also fetches from the primary, and
+if a quorum needs it and it is over 256 MiB behind it takes a checkpoint first, and the entries before that afterwards.
+
+Fetching replicas and reading edges choose a source by one rule, in `internal/proto/balance`. Each replica announces a load, and the
+least loaded is chosen. The load counts its readers, and is raised if commits depend on that replica. Backups that are not sound, and then the primary come last.
+
+Each replica rereads its meta records, its last two checkpoints, the log after those and its retained log from the device, at up to 8 MiB/s, to find damage. Its reads shrink until each takes about 50 ms, and use a tenth of the disk's time at most. It writes a damaged meta record again. Peers cannot mend a checkpoint or released entries, so it then writes a new checkpoint. If a restart would meet that damage, it is not whole until it has. It [takes checkpoints](../docs/internals/replicas.md#checkpoints) as the log grows, and keeps the log back to the one before the last.
+
+Replicas compare state digests at every eighth op. One that a quorum disagrees with stops.

@@ -66,3 +66,9 @@ sent none, for as long as the writes lasted. Reading the code found this; the si
 
 A longer freshness would hold only while the replicas' timeouts, which stretch under load, stay alike. So a checkpoint
 that was written for a peer is now sent to the next that asks, however old it has become.
+
+## The rules as built
+
+### Writing a checkpoint
+
+The file is synced in pieces of 256 KiB, which grow to at most 2 MiB if the disk takes little longer over a larger one. While writes wait, the checkpoint is written for only a quarter of the time, unless space is tight.

@@ -88,3 +88,23 @@ handshakes a second would hold 60 MB for each of those seconds, in the middle of
   would be a standing storm. Refusals have their own back-off, and the silent connection is kept meanwhile: it hears of the recovery first.
 - **Every edge failing its handshake means a wrong credential.** It also means a clock that is not yet set, or a portal.
   Only a Harrowgate node's refusal counts now, after 4 s, and the client goes on trying.
+
+## The rules as built
+
+### Without a primary
+
+An edge keeps its gateways unless another edge could do better, so that an outage sets off no storm of handshakes.
+After 1 s without a primary:
+
+| the edge hears | gateways on TLS | gateways on datagrams |
+|---|---|---|
+| a majority, which has no primary either | stay: their pings are answered | stay: they are told `Held` |
+| replicas that have heard their primary within 0.5 s | leave: it is silent, and greets nobody | leave: they are told `CutOff` |
+| a minority, or none | It greets nobody, and cannot tell whether other edges do better. So it ignores the pings of eight gateways for 3 s, and up to 6.5 s more of one with over 8 KiB in flight. If most of them leave for an edge that greets them, or one has left and too few remain to fill a round, it ignores everyone's. After 30 s it ignores those of any client of 0.4.0 or earlier with over 8 KiB in flight. | try the other edges, which costs no handshake |
+
+In the last two cases the edge also stops answering gateways' writes and registrations with its own `retry_later`, since a gateway takes any answer for progress, and would stay.
+It answers a change of a position with `retry_later` at once, and [dismisses](../docs/internals/edges.md#dismissing-clients) clients that wait. HTTPS calls get their 503.
+
+In the last case, and before it has heard any replica, an edge keeps a new gateway's connection waiting, and greets it when the cluster is back. So a fleet returns at once, however long it has backed off.
+
+A client that offered no ALPN protocol is assumed to be unable to try another edge without hanging up. An edge that hears no replica lets it go after 5 s.

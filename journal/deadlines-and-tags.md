@@ -53,3 +53,22 @@ the gateway would then send that batch again. A new session shuts all such write
 - A majority of clocks that run ahead and are then corrected still has that effect. Letting the log's time fall would mend it, and would break seeking by time. It fails on the safe side, and is left.
 
 In 4,000 seeds, 34,618 writes with deadlines ran and 54,061 were refused, and 953 gateways without an outbox learned their last tag. Seven planted bugs in these rules are all caught.
+
+## The rules as built
+
+### Entries with deadlines
+
+An entry that no primary has committed has been applied nowhere, so it is safe to drop. Replicas drop such an entry, and all later ones, if it has a write with a [deadline](../docs/reference/deadlines.md).
+The edges then send those commands again, and the next primary judges the deadline anew.
+
+| who drops the entry | when |
+|---|---|
+| A primary | The quorum's acknowledgements arrive after the deadline, and also after a **grace** of 150 ms plus twice the usual time to commit, up to 4 s. The primary then starts a new election instead of committing. If that happens in two views in quick succession, the grace becomes twice what the last entry took, up to 4 s, for a minute or until a similar entry commits quickly. Each further such view can double that limit. |
+| A candidate | The votes prove that the entry was never committed. Either the primary that made it says, without having restarted, that it left that view without committing it, or a quorum of voters say that they never acknowledged it. Only replicas that have rejoined count, since any other may have forgotten. The candidate waits up to 150 ms for their votes. |
+| A primary that resigns, and a backup that hears of that | At once, so that a salvage of its disk does not run the write. |
+
+Where the grace exceeds a second, the primary first logs the excess as a *margin*, and every replica refuses a write that has less time left. So no primary commits its own write over a second late.
+
+A copy of the disks may still have the dropped entries. So the first entry of the next view uses up the commit numbers of the entries that its primary has dropped. If that copy is ever restored, no reader's position lies among them.
+
+A backup acknowledges an entry after its deadline only once a beat's echo shows that the primary is alive. So a clock can only delay an acknowledgement or a commit. It never decides whether an entry was committed, and a wrong clock cannot lose one.

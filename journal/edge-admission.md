@@ -99,3 +99,27 @@ apply. So each request is charged on arrival and refunded, with interest, when i
 the honest case stops the clock, so that any rate limit at all would fail it.
 
 There are two debts because with one, a clone's futile registrations would throttle the original's writes.
+
+## The rules as built
+
+### Admission
+
+A registration that [may yield](../docs/internals/sessions.md#yielding) goes straight to the log, unless another such is first in the queue. For those that want a lease,
+the primary tells each edge how many it may have in flight: its share of the free and
+lapsed slots, and a few more for priority credentials, who alone get any while the disk is full. Each edge tells the primary how long the first in its queue has waited.
+When there are fewer slots than edges, they go to the longest waits, so an edge that is far away or slow loses no turn. With no credit left, the edge
+asks the primary, outside the log, whether a registration needs a slot at all.
+
+| the primary says | the edge |
+|---|---|
+| No: it is a retry, a takeover or outdated. | passes it on at once. |
+| The credential's own session is in use. | answers `retry_later`. |
+| Yes. | queues it with its writes: one for each credential, priority credentials first, then oldest first. |
+
+| client | told `retry_later` after | then |
+|---|---|---|
+| binary | 500 ms | It stays in the queue, and is answered when its turn comes. At each repeat the edge asks the primary again, since another edge may have got it a session. |
+| HTTPS | 100 ms | It leaves the queue, and gets its place back when it calls the same edge again. |
+
+The retry time is a quarter of the wait so far, from 0.1 s to 4 s, times a random 0.5 to 1.5. That wait starts anew whenever the client is given a credit. A client that is
+more than 15 s late may lose its place. One that changes edges keeps it, since the primary tells each edge when it was first asked about that registration. If a registration is `stale` when its turn comes, the credit is kept for that client's next, for as long as the table above gives.

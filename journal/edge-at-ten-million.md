@@ -161,3 +161,14 @@ The kernel drops what an edge has no time to read, before anybody knows whose it
 
 - **The TLS door.** In W2 it takes 2.9 µs a write: 43% in the kernel, 20% in cryptography and under a tenth in the core.
 - **Handshakes** cost 1.1 to 1.2 ms each, spread over the standard library and the kernel. In a drill of 50 s in which every gateway is new, they take more of the edges' time than the writes do.
+
+## The rules as built
+
+### Gateways without connections
+
+A gateway that uses datagrams has no connection. The edge keeps about 1 kB for it, but only while it awaits an answer, [owes something](../docs/internals/edges.md#throttling), or has a place or a time to keep.
+The memory then serves the next gateway, so it follows the writes in flight and not the fleet.
+
+For 30 s more, 32 bytes say how much the gateway usually sends and which request comes next. Those take at most 16 MiB, and the gateways that send least lose them first, which costs a `gap` answer at worst.
+Replies go out on one goroutine, and on one more for each 2,048 that wait, so that a burst does not overflow the network interface. They use all processors while some writer has no [patience](../docs/internals/edges.md#how-often).
+The ids that keep a datagram from being taken twice take at most about 60 MiB.

@@ -54,3 +54,17 @@ at once. With one edge cut off alone, every gateway was served again after 1.5-1
 
 Connections were closed by a timer, so a request that an edge read after a pause, before its next tick, ran on an expired certificate. And
 the end was kept as time remaining, which started again whenever an HTTPS call timed out. It is now an instant, checked for each request.
+
+## The rules as built
+
+### Slow uploads
+
+A large request takes room for its whole size when it begins to arrive, and keeps it while it averages 1 kB/s. One that falls 20 s
+behind that gives way when the room is wanted. With no room left, a request goes on trial in a separate 32 MiB: it is served if it arrives whole before newer
+ones push it out, oldest first, or before room comes free. So slow uploads finish, and many of them do not keep out a quick one.
+Priority credentials have 16 MiB more.
+
+A request that is pushed out has not run. Its client gets the error `busy`, or 503 `retry_later`, and the connection is closed.
+So does an HTTPS body of which nothing comes for 2 min.
+
+While a binary frame is arriving, the edge sends a pong each second, with the token 2^63-1. The client's own pings would queue behind the frame.

@@ -66,3 +66,17 @@ HTTPS takes 114-125 µs a write, mostly in `net/http` and the scheduler: 89,000-
   wait for the hello is that short now.
 - That one lock around the core would be the limit. Taken once for up to 64 requests, it is about 1% of the profile. The
   link's reader was a third of the profile with 16 in flight, because it also wrote answers; it now hands them off.
+
+## The rules as built
+
+### Handshakes
+
+An edge must choose among hellos before it knows whose they are. So it counts each device's dials of the last five to ten minutes, by the
+[label in its hello](../docs/reference/protocol.md#labelling-a-hello) or else by its address. Devices with no earlier dial wait in the first line, those with one in the second,
+those with two or three in the third, and so on. The first line that has waiters gets half the turns, the next a quarter, and so on. Nobody waits while there is a turn to spare.
+
+A line is served in order until its oldest has waited 1 s. Then three turns in four go to the newest, since the others are about to try another edge.
+A labelled hello that is not in the first line is turned away after 1 s, and its client then dials no edge for 5 to 10 s.
+
+An edge whose datagram sockets have overflowed in the last 2 s turns away, before any cryptography, a hello that says it comes only because datagrams go unanswered.
+The edge is itself the likely cause of that silence. Only Linux reports such drops.

@@ -106,3 +106,28 @@ We had feared that ordering digests would put a new kind of repair into the comm
 - **Abridged answers** (`d9f60a9`, removed in `4707458`) coded each answer as its difference from the last: 31 bytes in place of 82, for 124 ns at the primary and 83 at the edge. The 51 bytes cost each side about 200 ns, and
   the primary's outgoing link is now four fifths idle. It was measured only in that benchmark.
 - [Fewer bytes for a registration](log-bytes.md#nothing-more-was-taken-out) were not worth a new layout.
+
+## The rules as built
+
+### Spreading entries
+
+An edge sends each batch of writes to the primary, and under a heavy load a **copy** of it to each backup. The primary orders the batches into an entry, and sends each backup an
+**outline**: the entry without the batches of which that backup was sent copies. So a replica receives each write once, and sends almost nothing but answers and reads.
+
+The backup puts the entry together, and checks it against a keyed hash in the outline, whose key no edge sees. From then on it is an entry like any other.
+In format 5, a backup that still lacks a copy 4 ms after the outline asks the primary for just that batch. It does so for at most one copy in eight.
+While outlines of four copies or more keep coming, a backup on Linux sleeps through its copies, and reads them together when an outline needs them.
+A copy that is missing or wrong only makes the backup fetch the entry, so no promise depends on one.
+
+| when | what happens |
+|---|---|
+| No writes have lately queued at an edge, and either there are fewer than five edges, or the batch has [patience](../docs/internals/edges.md#how-often) and the group takes under 48 MiB/s (2/(N+1) of that if N groups share its machines) | Its batches are not copied, since relaying them costs less. Copies begin when writes have queued for 20 ms, and go on for 0.25 s after the queue has gone. That time doubles, up to 16 s, while the queue returns at once. A queue starts no copies at an edge whose own processors are behind. |
+| A backup has not counted an edge's copy within 100 ms | That edge sends it none until all have arrived, and for 0.25 s more. The pause doubles, up to 16 s, while the trouble returns at once. |
+| A backup lacks over half of an entry | Another backup passes it the whole entry. The primary still sends to enough of them for a quorum, and sends a small entry to all if no other is in flight. |
+| A backup holds 32 MiB of copies that no entry has used | The oldest are dropped. |
+
+Entries to a peer are shared among four connections, and an entry takes no further batch beyond 96 KiB or what arrives within the edges' pace, whichever is more. The limit is 512 KiB at most, and always that if its batches have patience. Backups learn of such an entry's commit from the next entry or beat.
+A backup that is silent, degraded or 40 ms behind is not asked to pass anything on.
+
+Entries can arrive out of order, so a backup that sees a gap first waits as long as entries have lately taken, and only then asks for the missing
+one. Each request lengthens that wait, so that it asks for about one entry in 128 at most.

@@ -106,3 +106,11 @@ alternately on the same shared machine, in millions of commit numbers a second:
 | 100,000, 16 | 1.16, 1.21, 1.25 | 2.87, 3.42, 3.57 |
 
 150,000 visits a second need 0.45 million. Huge pages for the table were not tried.
+
+## The rules as built
+
+### Leases and receipts
+
+Every operation on the table takes constant time, but for two. While priority credentials lease part of their reserve, an ordinary registration passes over that many priority leases that have run out, and replaces the next lease once it has run out too. And the first receipts to be dropped pass over protected ones.
+
+The order of receipts by use is kept only while the store is seven eighths full, since it costs each write several cache misses. Credentials that have not been used since then go in the order in which they came.

@@ -96,3 +96,33 @@ Three of the last round's runs were made again, because another drill had shared
 Commands are now 28-35% above normal, from 28-71%. The target is 25%. [Separate machines](at-full-scale.md#backlogs-vanishing-clients-and-a-crowded-table-again) gave 21-27%.
 
 [Herds](herds.md) needed a rule of their own.
+
+## The rules as built
+
+### Who first
+
+What the grant has no room for waits in one queue. Nothing needs to be configured.
+
+Credentials that write alike form a **cohort**. A difference in any one of these puts two credentials into different cohorts:
+
+| trait | classes |
+|---|---|
+| Fleet | The common words in the credential's name and the write's topic. A word is common for 16 s after it has been in 64 of 2,048 requests. So `acme/elm-street/7/energy` is of the fleet "acme, energy", and `acme/elm-street/7/alarm` is not. A plain number is no word. |
+| Usual rate | Up to 8 KiB in 16 s, and a further class for each four times as much |
+| Payload | Under 100 bytes, under 1,000, or more |
+| Burst, at the lowest rate and under 1,000 bytes | One write unanswered, up to four, or more |
+| Priority | Priority credentials are divided only by fleet and rate. |
+
+| level | shares |
+|---|---|
+| among cohorts | In proportion to what each has sent in about the last 16 s, with an equal part besides. A priority cohort has as much again as all usually send. Time in which a cohort is kept waiting does not count, so a surge earns no right. |
+| among a cohort's credentials | Equal, by bytes. Requests of about the same size go in the order of their arrival. |
+
+On both levels, whoever asks for less than its share goes ahead of all who ask for more. So steady telemetry does not wait for meters that report together, and neither do steady meters for others of their fleet that upload a backlog.
+A gateway that writes once a day needs no history for that, since a surge sets itself apart by its own words, sizes or bursts.
+A gateway that is like the surge in every trait waits with it. A busy one that is new to an edge starts at the lowest rate.
+
+A request never overtakes an earlier one of its credential. The rest of a window follows its registration without a wait of its own, for 100 ms and 8 KiB. A connection with over 128 KiB in the queue is left unread for a while.
+When the edge's own processors are the limit, TLS connections of priority credentials are read first, and those with over 8 KiB unanswered last, with an eighth of the reading kept for them. On Linux, priority credentials' datagrams have a socket and a reader of their own, so they are not lost when the other sockets overflow.
+
+The metrics are `harrowgate_edge_backlog_bytes` and `harrowgate_edge_backlogs` for the queue, and `harrowgate_edge_bulk_window_bytes` for the grant.

@@ -94,7 +94,7 @@ Every node served again within 210 ms of a fault's end.
 
 ## Thirty minutes without faults
 
-The one run of [that drill](../docs/internals/faults.md#thirty-minutes-without-faults) is of the first release (`c116a7f`), and **has not been repeated on a later version**. It had 20 cores of a 32-core
+The one run of [that drill](#thirty-minutes-without-faults-1) is of the first release (`c116a7f`), and **has not been repeated on a later version**. It had 20 cores of a 32-core
 AMD EPYC virtual machine, with the simulator on the other 12:
 
 | what | result |
@@ -107,3 +107,89 @@ AMD EPYC virtual machine, with the simulator on the other 12:
 
 After 1,310 s the typical p99 of 10 s rose in one step, from about 45 ms to about 105. The simulator slowed by a fifth at the
 same moment, so the likely cause is the machine's host. That was not traced.
+
+## The rules as built
+
+### How it is tested
+
+| layer | finds | command |
+|---|---|---|
+| the simulator: production logic under a seeded network, disk and clock | rare interleavings | `go test ./internal/lab/sim` |
+| real processes, scripted | what the simulator replaces: sockets, TLS, files, signals | `go test ./test` |
+| real processes, random faults | the same, in combinations that nobody wrote down | below |
+| the [drill](../docs/reference/drill.md): a fleet on bad links, with scheduled faults | faults at scale | `harrowgate drill` |
+
+The scripted tests in `test/` cover every answer of the session table, recovery from each kind of bad disk, cold
+start, replacement, bad input, isolation, and faults that other brokers and databases have shipped. In one, a write
+is on three replicas only; one of them comes back without it while the other two are cut off, and the cluster must
+wait. The tests check outcomes, not speed. One that fails keeps the nodes' logs and says where.
+
+### Random faults
+
+    go test ./test -run RandomFaults -v -faults 500 -clusters 10 -parallel 3 -seed 6500632 -timeout 12m
+
+That takes about three minutes on 10 cores. On a small machine lower `-parallel` and use `-timeout 1h`. Cluster `i` draws its faults from `-seed` + `i`, and a failure prints
+the command that repeats that cluster's schedule. The timing of real processes is not repeatable.
+`-replicas 3` tests the smaller cluster. Plain `go test` runs 24 faults.
+
+Each round is one or two overlapping faults on different nodes, most often including the primary, and one round in
+five also crashes the whole cluster in their midst. No help is given but restarting what was stopped and the
+documented replacement. Sixteen clients share ten slots, so sessions turn over all the time. Clusters with an even
+seed have a 24 MiB disk and a trimmed log, so a replica that lags needs a checkpoint.
+
+A run passes if:
+
+- after every round all nodes serve and every gateway gets an answer, and no process has ended by itself;
+- every write is acknowledged, and a consumer that read throughout saw each once, intact, in its gateway's order,
+  with the commit number and offset of its reply;
+- every replica holds those records, and all have the same state digest;
+- the history of six HTTPS clients that race for the same request numbers in two shared sessions is linearizable
+  against a model of the session table, by [Porcupine](https://github.com/anishathalye/porcupine).
+
+### Thirty minutes without faults
+
+A healthy cluster should never change its view. `harrowgate drill soak.toml --report soak.json` checks that, with this file:
+
+```toml
+seed = 1800
+duration = 1800
+warmup = 5
+
+[[group]]
+name = "soak"
+count = 5000
+start = [0, 2]
+interval = 0.2666667
+burst = 8
+topics = 256
+topic_skew = 1.0
+depth = 16
+rtt = [0.002, 0.01]
+
+[[consumer]]
+name = "audit"
+```
+
+It has been [run once](faults.md#thirty-minutes-without-faults), on the first release, and **not on a later version**.
+
+### How faults are injected
+
+None needs root. `internal/lab/local` starts the processes, and `internal/lab/fault` sits between a replica and its disk and
+sockets.
+
+| fault | method |
+|---|---|
+| kill, stop, pause | Signals. |
+| power loss | Unsynced writes, creations, renames and removals are undone, wholly or by sector. The process is frozen until its restart, so peers hear silence. |
+| partition, one-way loss | Bytes and closes are held back, as TCP does over a dead route, and arrive late. |
+| old disk | A copy of the data folder at one instant. The replica is frozen only while the last changes are copied. |
+| bit flips | In the files themselves, with the replica down or running. |
+| failed sync | One sync returns `EIO` and loses its data; the next succeeds. |
+| stalled or full disk | Writes hang, or fail with `ENOSPC` if they need new space. |
+
+A power loss undoes only what the current process left unsynced, not what a killed predecessor did; the simulator
+covers that case.
+
+A production cluster cannot be reached by any of this. Only the hidden `drill-replica` command injects faults. It takes
+its orders from inherited pipes, not from a socket, and refuses to start unless the cluster's authority was made for
+drills. That mark is signed into the authority's certificate, and only `drill` and `init --drill-only` set it.

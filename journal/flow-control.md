@@ -37,3 +37,13 @@ Holding bulk traffic delays it, and does not remove it. If gateways keep offerin
 
 The edges together are always [granted](one-controller.md) at least 32 KiB. Some of the simulator's clusters have a smaller pipeline, and we took that for a cause of slow gateways.
 Bounding the least grant by the pipeline (`710f34b`) raised the failures to about 15 in 100,000 seeds, from 15 in a million at `3cbdfa0`. It was undone in `071cebb`.
+
+## The rules as built
+
+### How much
+
+Whatever has entered the primary's pipeline (the log, the quorum and the state machine) delays every later write. So the primary keeps that short, and any excess waits at the edges, where it can be put in order.
+
+The primary gives each edge a **grant**: the bytes that it may have unanswered. It aims for trips through the pipeline that take a quarter longer than in an empty one, plus 10 ms. Where an empty one takes over 5 ms, as between sites, trips vary more, and it allows up to 20 ms more.
+While trips are quicker it raises the grants of edges that have writes waiting, up to twice in each trip. While they are slower it lowers all grants. Edges with writes waiting come to have equal grants, and any other keeps three times what it uses.
+When trips stay slow, and now and then in a long overload, it cuts all grants for two trips to measure the empty pipeline again. A new primary goes on from the grants that the edges hold. If its first trip takes over 5 ms, it measures three before it changes any.

@@ -82,3 +82,43 @@ Counting tests that are merely not prompt would move the primary sooner. It was 
 
 `internal/lab/sim/lossypath_test.go` compares each fault with a clean cut, and slows the disks to show that nobody is sent away. One seed in ten has an edge whose paths half work until every gateway has been served.
 `internal/edge/uplink/paths_test.go` and `internal/edge/dismissal_test.go` have the rules one by one.
+
+## The rules as built
+
+### Paths that half work
+
+Four times a second an edge sends each replica a **test**, among its batches. The replica answers at once, so a slow cluster delays no test. One in 16 is padded to 9,000 bytes, and so is its answer.
+A replica of 0.6.0 gets none, and is judged by its silence alone.
+
+| a path | when |
+|---|---|
+| fails | A test is 1 s old, plus a second for each 64 KiB of the oldest batch. |
+| is only busy | It has meanwhile completed 64 KiB/s of batches, and as much as the busiest sound edge. |
+| is cleared | Its tests, now all padded, have been within 200 ms of the link's quickest for 0.5 s. Each relapse within a minute makes that four times as long, up to 32 s. |
+| is sound | It leads to the primary, and has been cleared and that prompt for 1 s. |
+
+Each test says whether its edge is sound, and every replica tells the other edges. **An edge whose path to the primary has failed sends clients away only while another is sound.**
+Otherwise it keeps them, and the primary [gives way](../docs/internals/health.md#links-that-half-work) if no edge reaches it.
+
+Such an edge is not ready, ignores gateways' pings, says `CutOff` in place of `Held`, leaves the list of Kafka brokers, and dismisses clients that wait. It still passes their requests on, for the sake of those that have no other edge.
+Once no padded test has come back for 3 s, it drops datagrams too, as an edge without a primary does. [The journal](half-working-paths.md) has the figures.
+
+### Dismissing clients
+
+After 0.5 s of trouble an edge closes these connections with the error `busy`, and counts them in `harrowgate_edge_connections_dismissed_total`. A later request is given 0.5 s.
+
+| the edge | closes |
+|---|---|
+| knows that another does better | Every connection that reads, and binary and MQTT ones with a request unanswered |
+| hears only a minority | Binary connections that await an answer about a position or a fleet command, unless the gateway belongs to another group |
+
+One that has MQTT messages at QoS 0 to store stays, since nobody would send those again. An admin's are closed only for those two. A credential that comes back within a minute is dismissed at its first request, five times. It then may stay for 2 s, and four times as long each time, up to two minutes.
+
+### Links that half work
+
+An edge **reaches** a replica if its link brings pings, and the edge has not called the path unfit. A link ends when no byte has come for 2 s, however long a frame takes.
+
+A path that loses packets, or only large ones, passes handshakes and most pings. So an edge [tests each path](../docs/internals/edges.md#paths-that-half-work), and before each ping calls one that has failed **unfit**.
+If every edge does so, the primary gives way to a replica that some edge reaches. An edge that has heard no primary for 2 s calls no other replica unfit.
+
+A replica that announces itself, and lets a link for reads fail in silence, gets no reads from that edge for 20 s while others can take them. Each relapse doubles that, up to five minutes. Nor does one whose path is unfit.

@@ -83,3 +83,15 @@ write in `Submit.Decode`. Filled in place, the best of 36 were 40.6 against 41.7
 The first stories caught 9 of 13 planted bugs. Three needed new stories: a listener whose edge has sent no barrier for seconds, an edge that freezes with a barrier under way, and a
 reboot after the two clocks have parted. The fourth did not compile. Writing the oracle for finality showed that an edge which froze during its second barrier could call a command expired early without a bound.
 It now gives up after 2 s whatever has arrived.
+
+## The rules as built
+
+### Judging expiry
+
+Every door's records pass through `reads/expiry.go`, which rewrites an answer for its reader if it has headers or an [expiry](../docs/reference/expiry.md). Other answers are passed on untouched.
+
+An edge's own count of the cluster's clock is behind by the delay of the primary's messages. That is safe for stamping a write, and not for handing one over.
+So a gateway's answer with a command that may still be valid waits for the next barrier. The primary puts its expiry clock into the barrier's answer, and the edge adds the whole round trip.
+If that round trip took over 20 ms, and adding it is all that makes a command expire, the edge waits for one more barrier. After 2 s the gateway is told to retry. All the readers of an edge share each barrier.
+
+Each record carries the time that it has left, counted from when its reader sent the `Fetch`. The door, and then the client, each subtract the time on their own timer before they hand it on: see `wire.Record.Age`.

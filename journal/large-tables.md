@@ -95,3 +95,27 @@ MQTT sessions, and positions with filters, still use pointers and Go maps.
 - The first run at full size peaked at 5,688 MiB, and seemed to meet the target. The sweep had not yet released most topics, and so had not entered them in the ledger. The table of steps above has the same flaw in every row. The benchmark now waits for that.
 - To have huge pages under the tables, start-up advised 8 GiB of heap by allocating and freeing one buffer. Go clears all of a buffer if any of it has been used before, and that depends on timing.
   Some idle nodes took 8 GB, and a machine ran out of memory. The tables now advise only what they have just been given, which covered 98% of the resident memory.
+
+## The rules as built
+
+### Memory
+
+Memory grows with use, up to the limits, and is given back only by a restart. `harrowgate status` shows the present figures.
+A gateway with a receipt, a voucher, a topic, a tag, a hold and a position takes about 650 bytes. So the tables of ten million take about 6 GiB, or 4.7 GiB if only a fifth of them follow commands.
+A replica that loads a peer's checkpoint holds its own state too, until it has finished.
+
+    go test ./internal/lab/largefleet -run - -bench State -benchtime 1x -v -gateways 1000000
+
+| each | bytes in memory | bytes in a checkpoint |
+|---|---|---|
+| session | about 160 | about 70 |
+| session with a window above 1, after its second request | 384 more | about 15 a reply |
+| remembered credential, with one voucher | 191 | 55 to 115 |
+| receipt with several replies | none for writes that came together to one topic; otherwise 87 for each 47 bytes of them, packed | up to 20 a reply |
+| credential that has stored a record | 71 | about 25 |
+| topic | 70 and its name; 128 more once a record of it has been released | about 40 |
+| hold on a followed prefix | 42 and the prefix; 15 more until it has a position | about 15 |
+| a gateway's position | 86 and its prefix | about 20 |
+
+These are for names that differ only in a number, and prefixes that contain their gateway's name. A position with an MQTT filter takes a few hundred bytes more.
+Whatever changes while a checkpoint is being written is held twice.

@@ -75,3 +75,72 @@ format 2: yielding, datagrams, deadlines, fair queues, kept records and the inde
 The edge's core has 28 methods, where it had 73. The layout's effect on speed was not measured by itself.
 
 [A second attempt](less-code.md), after `8c068cd`, also missed.
+
+## The rules as built
+
+### Packages
+
+A package marked *core* does no I/O. Its caller gives it the time, randomness and messages, so the servers and the
+[simulator](../docs/internals/simulator.md) run the same code. `.golangci.yml` enforces that, and keeps the lab out of the product.
+
+| tier | package | job |
+|---|---|---|
+| public | `client` | The Go client: sockets and goroutines around `internal/gateway` |
+| | `session` (core) | The client table and its receipts. It can sit under any replicated log. |
+| `internal/proto` | `wire`, `seal`, `mqtt` (cores) | Frames and log commands; datagrams and their tickets; MQTT packets |
+| | `rule` (core) | What each [cluster format](../docs/reference/formats.md) changed, as named rules |
+| | `pki`, `balance`, `cursor`, `recordline` | Certificates; which backup serves a read; a reader's place, as text, as it moves and as groups split; a record as a JSON line |
+| | `renewal` | The messages and rules by which a device gets a new certificate |
+| | `commanding` | Dividing a fleet command into parts, and the calls that the Go client and HTTPS share |
+| | `question` | [Questions about the fleet](../docs/reference/questions.md): their forms, which replica to ask, and what the answers mean |
+| | `shrink` | Compressing the large answers of an edge's feed |
+| | `kafka` | Kafka's frames, versions and record batches |
+| `internal/replica` | itself (core) | One replica: it joins replication to the broker, and takes edges' batches and reads |
+| | `vsr` (core) | Replication: views, rejoining, catch-up, repair, checkpoint transfer |
+| | `clock` (core) | A replica's knowledge of the cluster's [clock and date](../docs/reference/deadlines.md#clocks) |
+| | `health` (core) | Each replica's [health](../docs/internals/health.md): who leads, who relays, and how fast background work goes |
+| | `broker` (core), `answer` | The [state machine](../docs/internals/architecture.md#the-state-machine): it decodes commands, runs them against its tables, and keeps the verdicts; its answers as frames |
+| | `archived`, `coldlog` (cores) | The list of volumes in [the archive](../docs/internals/archive.md); proving and reading them |
+| | `topiclog` (core) | The state machine's topics, named positions, holds and retention |
+| | `limits`, `lineage`, `dates`, `revocations`, `tags` (cores) | Its limits; its restores and skipped commit numbers; its clock and deadlines; revoked certificates; each credential's last tag |
+| | `apply`, `checkpoint` (cores) | What those tables share: the running entry and command; the sections of a checkpoint |
+| | `mqttsessions` (core) | The state machine's MQTT sessions: connections, packet ids, tags, subscriptions and expiry |
+| | `presence`, `retained` (cores) | The state machine's MQTT wills, and the edges' leases that tell when connections have ended; its retained messages |
+| | `fates` (core) | The state machine's [fleet commands](../docs/reference/fleet-commands.md): their recipients, and which of those an edge may give the payload |
+| | `offsets` (core) | The state machine's [Kafka offsets](../docs/reference/kafka.md#offsets): what each consumer group has committed, and what has been fetched |
+| | `tagruns` (core) | Which tags a gateway has stored, in 12 bytes |
+| | `views` (core) | Which view gave out each commit number, and so whether a reader's place is of this history |
+| | `capacity` (core) | How far the [limits grow](../docs/reference/settings.md#limits-that-grow), and what hardware a fleet needs |
+| | `budget` (core) | How full a disk is, and which commands a [full disk](../docs/internals/replicas.md#disk-budget) still takes |
+| | `logread` (core), `logindex` | Records from the log, for many readers in one pass; the index by topic |
+| | `fetches` (core) | Which reads of the log run, and when |
+| | `directory` (core) | The facts that concern the whole cluster, and the carrier that brings them and revocations from the other groups |
+| | `healing` (core), `spareserver` | [Healing](../docs/internals/healing.md): when and where a lost replica is rebuilt, and a spare's process |
+| | `moving` | The follower, which brings the committed log to a replica's new machine or to a new lineup |
+| | `lineup` (core) | When a group passes to [other replicas](../docs/internals/lineups.md), or [splits](../docs/internals/splits.md) |
+| | `grant` (core) | How much each edge may send, by the delay of the pipeline |
+| | `store` | Log segments, checkpoints and the meta record |
+| | `blocklist`, `past` | What a replica keeps outside its log: revocations; consumers' names, and whether its data folder is a copy |
+| | `replicaserver` | The process: sockets, lanes and the operator's interface |
+| `internal/edge` | itself (core) | The side that faces clients: rights, throttling, order, the queue, admission |
+| | `uplink` (core), `links` | The side that faces the replicas: following the primary, and batches; its connections |
+| | `reads` (core), `reading` | Serving readers: the feed, scans, waking listeners, and the proof of "caught up"; its connections |
+| | `streamdoor`, `httpsdoor`, `datagramdoor`, `datagrams` (core), `mqttdoor`, `mqttconn` and `mqttlease` (cores) | The doors, which hand typed requests to the core |
+| | `signing` | Holding devices' requests for certificates until the signer answers |
+| | `lines`, `recall` | Listeners' TCP connections, which carry sealed datagrams without TLS; their addresses, by which a restarted edge calls them back |
+| | `kafkadoor`, `kafkagroups` (core) | The door for [Kafka clients](../docs/reference/kafka.md); the coordinator of their consumer groups |
+| | `accept`, `polled`, `upload`, `hub`, `groups`, `edgeserver` | Handshakes; TLS connections without a goroutine for each; room for large requests; the lock around a core; the cores of all groups, and the positions that expired MQTT sessions leave in the first; the process |
+| `internal/gateway` | itself (core) | One client: registering, retrying, taking turns, using receipts |
+| | `route`, `consumer`, `listen` (cores), `outbox` | Which edge and transport to use, and when to repeat; one consumer; how it is woken; the durable queue |
+| `internal/cli` | itself | What the commands of `harrowgate` share: the operator's folder and connections, flags, output |
+| | `clusterstatus`, `credentials`, `placement`, `recovery`, `consume`, `fleet` | The commands: `status`; certificates; making, moving, resizing and splitting; backups and restores; reading; writing to gateways. The rest are in `cmd/harrowgate`. |
+| `internal/ops` | `config`, `folders`, `registry`, `layout`, `datadir`, `admin`, `edges`, `issuing`, `revoking`, `resizing`, `splitting`, `salvage`, `telemetry`, `namelist`, `publishing`, `consuming` | The configuration files; making nodes' folders; records of credentials; rules for hosts and sites; a new data folder; operators' requests; adding and removing edges; issuing and revoking credentials; resizing and splitting a group; going back in time; metrics; lists of names; publishing lines; what `consume` and `sink` share |
+| | `signer`, `rotating`, `standby` | Deciding renewals and enrolments; replacing the authority; nodes that follow a backup, and their promotion |
+| `internal/backup` | itself, `catalog` (core), `bucket` | Copying the log to a [backup](../docs/internals/backups.md), and reading that; what it holds and may delete; folders and S3 |
+| `internal/archive` | `blocks`, `volume` (cores) | A stretch of the log in a store, [readable at random](../docs/internals/backups.md#volumes) |
+| `internal/sink` | `postgres` | Copying records into a table, with their cursor |
+| `internal/base` | `vfs`, `flat`, `braid`, `descriptor`, `dial` and others | Files, tables without pointers, interleaved streams, sockets, every connection by name: nothing that knows the broker |
+| `internal/lab` | `sim`, `speedsim`, `drill`, `promisecheck` | The [simulators](../docs/internals/simulator.md) of promises and of speed, the [drill](../docs/reference/drill.md) and the [promise check](../docs/internals/promises.md) |
+| | `local`, `fault`, `scenario`, `standin`, `mqttclient`, `eventqueue` | A cluster of processes; its injected faults; scenario files; a cluster in memory for unit tests; a bare MQTT client; the simulators' events |
+| | `largefleet`, `pgtest`, `s3test` | Benchmarks of a replica with ten million gateways; a PostgreSQL server and an S3 server for tests |
+| | `knownbug`, `slow` | Marks for the tests of open bugs, and for those that `-short` skips |

@@ -54,3 +54,22 @@ Applying costs a SHA-256 of the name more. Five runs of that benchmark on a busy
 We looked again when the log's bytes into each replica had become the limit. A 256-byte write with its registration has 69 bytes beside its payload. The nonce takes 16, the checksum 8,
 and the name and topic about 24. Giving `Heard` once for a batch, and the length as a varint, would save about 6 bytes, or 2%, at the price of a third layout that every reader must keep for ever.
 A shorter nonce would have the edge fill in the rest of each answer, and a promise would then depend on an edge. Neither was built.
+
+## The rules as built
+
+### Short frames
+
+While the disk is not tight, and in formats 5 and 6, only commits are shortened, without picks, within 4 KiB.
+
+### Commands
+
+A body is commands, back to back; `internal/proto/wire/command.go` and `packed.go` draw them. An edge packs each submit, with varints
+for numbers and without the credential's key, which replicas compute from its name. A write that brings its own registration takes:
+
+| bytes | for |
+|---|---|
+| 9 to 11, and the credential's name | length, kind, flags, and the commit number that the edge had heard of |
+| 25 | the registration: nonce, `since`, window, and four bytes of the finished nonce |
+| 10, the topic and the payload | the write, with its checksum; a tag adds 1 to 10, a deadline 6, an expiry 8, and headers 3 or 4 beside their own bytes |
+| 3 to 6 | its verdict, in a later entry |
+| a share of 130 | the entry's header and frame, and the head of its verdicts |

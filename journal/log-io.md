@@ -96,3 +96,23 @@ each of three rounds at a load average near 100: 384, 1100 and 624 against 316, 
 alone. Beside the appends the two could not be told apart: 328, 485 and 644 against 483, 319 and 455 MB/s.
 
 Opening verifies 1.6, 2.0 and 2.1 GB/s (`-bench Open`).
+
+## The rules as built
+
+### Space and memory
+
+| item | bound |
+|---|---|
+| Each log entry | 100 bytes beside its body, or about 20 in all in a [short frame](../docs/internals/storage.md#short-frames) |
+| Preallocation | 256 KiB of zeros after the end of the log while appends average under 16 KiB, in up to 4 MiB of allocated space |
+| Spare segments | 16, and only while space is plentiful |
+| Checkpoints | Three files, or two when space is short; one more during a transfer |
+| Recent entries in memory | 32 MiB or 4,096 entries |
+| Index in memory | 24 bytes for each 64 KiB of log up to 64 GiB, sparser beyond: about 100 MB at 1 TiB |
+| Reads using the device | Two at once, 256 KiB at a time |
+| Open files | Those being written or read at that moment |
+
+Trimming frees whole segments. The disk budget counts the log and the checkpoints. Spares never make a disk full: they
+are deleted before the log or a received checkpoint would take the folder past 90% of the budget, or when the file system has less than twice its
+[reserve](../docs/internals/replicas.md#disk-budget) free. In that last case, or when a third checkpoint would not fit the budget or three would take a third of it, each new checkpoint
+overwrites the one before the current one.

@@ -55,3 +55,33 @@ constant secret and overwriting the good meta copy first, each got a test. The t
 after recycling a checkpoint's file was not needed, and it was removed.
 
 After the last fix, 400,000 seeds of 150 steps passed (`-run RandomCrashes -seeds 400000`).
+
+## The rules as built
+
+### Damaged files
+
+A block of 4 KiB that the device cannot read is taken for zeros, so checksums find it like any other damage. If it lies after the head in a segment, it may hide synced entries, and the disk counts as damaged.
+So a running replica also rereads the unused end of its newest segment. If that segment has any damage, it closes it, and notes that in the meta record.
+
+A damaged segment never becomes a spare. One that has no usable entry left is deleted once its entries have been fetched again, or sooner if three quarters of the budget are used or the file system is short of space.
+
+### Read errors
+
+A read error may pass, and shared storage gives it to every replica at once. So what cannot be read is kept, and tried again every 0.6 s.
+
+| the errors hide | until they pass | afterwards |
+|---|---|---|
+| Entries of a running replica, or entries before the checkpoint | They are a hole, and peers are asked for them. The segment is not cut or deleted while it may hide an entry that is still missing. | The entries that link to the log after them are used again. |
+| Anything else that opening needs | The damage is *provisional*. The replica counts as damaged, but records nothing and deletes nothing. It [votes in a cold start](../docs/internals/replication.md#unsaved-votes) without saving the view. | The replica opens its folder anew. |
+
+A segment that read errors have partly emptied is deleted once it has been mended, and its other entries copied. If opening could not read a segment's end, nothing shows which entries it held. Short of room, the oldest such segment then goes once peers have sent as many bytes as it hides. That can be too soon, so it waits until a quorum of the other replicas have rejoined, and so hold the whole log.
+
+Provisional damage becomes final at the replica's next write to its log or meta record. That waits until a quorum of the other replicas have told this run that their disks are whole. One with holes or unchecked log counts only if another with neither reaches as far. So read errors cost at most a minority their files, and those replicas are filled from the others.
+
+### Holes in the hash chain
+
+Entries that would close a hole are refused unless they link to the entry after it. Any neighbour that they do not link to, and that the checkpoint does not prove, becomes part of the hole.
+
+A salvage has no peer to fill a hole. It uses the entries below the hole if their numbers fit this log, and either they end in the view of the entry after the hole or their own headers show them to be committed.
+
+It copies their unread records to the end of the log, and writes a checkpoint whose floor is past the hole. So the successor's log is one chain.

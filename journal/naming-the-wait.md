@@ -73,3 +73,33 @@ If the answer is lost, or the edge dies, its gateway repeats after two to three 
 - None of this has run on separate machines.
 - At about three times the capacity, one reply to each new request and the answers fill the interfaces, and the rate is low until the load ends. Edges would have to keep their replies below the rate at which the interface drops the replicas' packets, which they do not know.
 - The margin is not wide. With 2.5 s in place of 1.5 as the shortest queue that is named, the first case dipped to under a quarter for 5 s, in all of four seeds. With 1.5 s none of them dipped. A new cohort's age understates its wait, so its first gateways still repeat.
+
+## The rules as built
+
+### Short of packets
+
+A datagram that waits for 50 ms gets two replies: `Held`, and then its answer. So a standing queue doubles an edge's packets. If some are lost or late, their gateways send again, and the queue grows.
+
+A gateway also repeats what is held. So where a cohort's queue takes over 1.5 s, its gateways are told `retry_later` instead, with twice that time, and keep their places.
+Priority credentials are told no such time. Nor is anybody while the queue has stood still for 1 s, since a new primary may end the stall at any moment. [The journal](naming-the-wait.md) has the measurements.
+
+Once a full interface refuses a reply, all replies wait in one queue, of about 65,536:
+
+| order | replies | kept for |
+|---|---|---|
+| first | Priority credentials' | 4 s |
+| then | Each [cohort](../docs/internals/edges.md#who-first)'s, oldest first. Cohorts take turns, and so do the replies to reads. | 4 s |
+| | The answer to a repeat whose first answer is overdue, by 0.5 s more than that cohort waits here | 0.1 s |
+| last | `Held`, `retry_later`, and answers to other repeats, newest first | 0.5 s |
+
+Linux reports only what a queue refuses. If `ip -s link` shows a driver dropping packets, put a shaper such as `tc-tbf` before it.
+
+An edge that sends over 4,000 replies a second therefore watches for two signs: the interface refuses or drops over 1% of those replies, or requests have waited for a processor for 50 ms on end.
+
+| measure | when |
+|---|---|
+| A gateway that has not written there for 30 s is told `Held` after 120 ms. | From either sign, for 3 to 8 s after the last. |
+| Within a cohort of rare writers, new datagrams pass those that can no longer be answered within 110 ms. One that has waited 4 s goes first again. | Likewise. It begins with three turns in eight, rises to all while the signs last, and falls by one each second. |
+| Each burst of replies is spread over about 20 ms. | For 10 s after a driver has dropped packets. |
+
+Most requests then take one reply, and the rest wait longer than they would in order. [The journal](fewer-packets.md) has the figures.

@@ -110,3 +110,16 @@ It is nearly unchanged, and misses the aim: `BenchmarkState` peaks at 7,066 MiB 
 | hold | 66 |
 
 5 GiB needs about 190 fewer. One record would save about 60 (estimated), since it shares only keys, links and indexes. The rest would need packed commit numbers in the receipts, and the [three ideas](large-tables.md#what-was-not-built) for the ledger and positions.
+
+## The rules as built
+
+### One-off writes
+
+A session whose requests all come with its registration has no use for a slot. So when none is free, it passes in the same way and evicts nobody. A client says that nothing
+follows by yielding with a window of 1, as `PUT /v1/writes` and the [firmware protocol](../docs/reference/firmware.md) do. For any other registration with its first one to three requests, the table guesses so if all of these hold:
+
+- The credential's last session ran some requests, and no more than these.
+- The pause before that session was at least half as long as the present one, in commit numbers.
+- The present pause has lasted 5 s, or the group is so busy that a slot would last under 150 ms.
+
+A wrong guess makes the next write wait for one round trip, and changes no outcome.

@@ -59,3 +59,22 @@ and several seeds stayed full for their two minutes. Pauses now begin at 2 s and
 - With the reserve allocated, a backup could still run out of space for a checkpoint. It took entries before its first tick had measured anything, did not count the growth of the next checkpoint, and left space allocated behind the end of a closed segment.
 - Commits that pass four times their size overran the last thirty-second of a reserve before one segment was free. Remedies now have a sixteenth, and must pass more there.
 - A small backup that commits need [still passes its budget](bugs/needed-backup-passes-its-budget.md). The rule does not touch that.
+
+## The rules as built
+
+### The reserve
+
+Freeing log takes a few entries and a checkpoint. So that another program cannot take the space that those need, the store allocates it in advance
+(`fallocate`), in files called pieces. [Disk budget](../docs/internals/replicas.md#disk-budget) says how much, and what may use it.
+
+| when there is no free space for | the store |
+|---|---|
+| an append | renames a piece, and goes on in it as a new segment. Its blocks are never free, so no other program can win them. Appends allocate before they write, so none stops halfway. |
+| a checkpoint | overwrites the older checkpoint, whose file it has allocated for a state an eighth larger than the last. |
+| anything else, or more than that | deletes a piece, and tries again at once. |
+
+Pieces are made again as soon as there is space. A copy-on-write file system, such as ZFS or Btrfs, needs new blocks to overwrite a file, so there only the last
+row helps. Where the file system cannot allocate in advance, pieces are filled with random bytes. A program that is still writing may then take a piece's space first, and
+a snapshot that holds the piece keeps its space. On those file systems, give the folder a reservation of its own.
+
+Release 0.4.0 takes the pieces for spare segments, so after a rollback it uses or deletes them.

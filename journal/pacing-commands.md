@@ -153,3 +153,21 @@ So honest fates cost the short exchange about a second. `BenchmarkBroadcastByCon
 | Fleet commands on thirty machines | The primary's apply lane was 82 to 94% busy at about 110,000 commands a second, on a host that withheld a fifth of its time. Edges got unequal shares of it, so some had 3 to 5 s of wake-ups waiting. |
 | The lane's 4 µs | `BenchmarkFleetCommand` takes 4.1 with two million gateways: 1.1 to store, 0.5 to permit and 2.4 to confirm. The profile is flat, and hashing names again is 8% of it. |
 | An edge without listeners puts no sender off | It has no feed and no queue, so it would have to be told of the others'. That is a new frame between replicas and edges, and was not built. The wake-ups are still paced. |
+
+## The rules as built
+
+### Pacing commands
+
+A gateway that has not been woken costs nothing, and one that has been woken and must wait repeats itself. So wake-ups wait in a queue, as do the answers to gateways that wait in a read by TLS, HTTPS or MQTT.
+
+| part | rule |
+|---|---|
+| Turns | Each fleet command, and each credential's other writes, is a flow. Flows take turns, and a new one goes first. Beyond 16,384 they share one. |
+| The rate | It starts at 8,000 a second, and never falls below 2,000. It grows by up to 12%, or 2,500, in each 50 ms while barriers and permits are about as quick as usual. |
+| Braking | Trips that take 25 ms longer, and half as long again, brake the rate at once, and cut it if that lasts. So does a full interface. Trips that vary by themselves get up to a usual trip more. |
+| The queue's length | It is counted in time. A wake-up that another edge has made needless takes none, so a slow edge holds up no sender. |
+| Parts of fleet commands | They pass at about that rate: faster while the queue is short, down to a quarter as it nears 0.5 s, and not while their own flow waits 0.25 s. Short lists go first. |
+| Parts that wait | One that has waited 1 s, or exceeds 8 MiB of them, gets `retry_later`. |
+| Separate writes | While the queue is over 1 s, a credential that has wake-ups in it gets `retry_later`. |
+
+A sender is put off by the queue of its own edge. `harrowgate_edge_wake_ups_waiting` and `harrowgate_edge_wake_rate` show both. [The journal](pacing-commands.md) has the reasons and the figures.

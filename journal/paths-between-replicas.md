@@ -89,3 +89,22 @@ The three directions that remain do form a cycle, so a protocol that relayed dat
 Writes resume as soon as any one link is mended.
 
 **Heavy loss on a link that the quorum needs.** With one site's replicas dead, 10% loss between the other two sites left gaps of 1.5 to 1.9 s, and 25% stopped writes, before and after. A clean cut there stops them too.
+
+## The rules as built
+
+### Paths between replicas
+
+Beats are small, and pass where entries do not. So every 150 ms each replica sends each peer a **probe**, one packet of the full size, on a connection for entries.
+
+| term | meaning |
+|---|---|
+| A path has **stalled** | It has brought no beat for `failure_timeout`, or no probe or entry for 450 ms more. Distance and a starved process lengthen both times. |
+| It is **in doubt** | It has stalled in the last 0.125 s. Each relapse within 30 s makes that four times as long, up to 8 s. |
+| It is **steady** | It has not stalled in either direction for 1 s. |
+| A replica is **hindered** | Fewer than a quorum could store its entries: members whose disks work, over paths that are in no doubt in either direction. |
+
+While some peer is not hindered, a hindered replica hands over, is nobody's heir, and stands last in an election. It still votes and acknowledges. Where all are hindered, those with steady paths to a quorum go first. A candidate makes way for a better one after one `failure_timeout`.
+In a shortage only the primary's paths are loaded. So once two others have led in it, a primary gives way only for paths that stay stalled.
+
+Two backups with a stalled path between them are out of touch, which lowers the margin. Entries and checkpoints are fetched over steady paths while there are any.
+A connection is replaced when it has brought no pulse for 1.5 s (3.1 s if it only adds capacity to another), or, on Linux, when its bytes have gone unacknowledged for as long. Replicas of 0.6.0 take no probes, so their paths are judged by beats alone.

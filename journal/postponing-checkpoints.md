@@ -121,3 +121,26 @@ While a large merge runs, the builder falls out of the log's cache of 32 MiB, an
 
 This machine's apply lane takes 1.45 µs a write, so 700,000/s is its limit in both builds, and the goal of 30 ms is far off. In all four new runs the last second is the worst. That was not traced.
 At 200,000/s nothing has changed. An edge peaked at 204 to 212 MiB in all eight runs.
+
+## The rules as built
+
+### Checkpoints
+
+A replica writes a checkpoint after every 256 MiB of log, or every sixteenth of its budget if that is less. Its first comes after an eighth of that.
+So that a large state is not written too often, the next one also waits for log of eight times the last one's size, up to an eighth of the budget.
+A restart replays that log. So once the replica has rested twice as long as the last one took to write, it waits for at most 1 GiB, or two thirds of that one's size if that is more.
+Applying is slower during a checkpoint. So after one of 16 MiB or more it waits for at least 1 GiB, within that eighth, until it has rested 32 times as long.
+The log is trimmed only behind a checkpoint, so they come sooner when the disk is nearly full of released records.
+
+When the last checkpoint had 16 MiB or more, the next may be postponed:
+
+| who | waits until |
+|---|---|
+| A primary that spends 40% of its time applying, or more | It is calmer. |
+| Every replica | Its turn. Each has 2 s in rotation, by its wall clock. Replicas that have the same index in different groups have different turns, so they can share a machine. |
+
+The wait ends once the log since the last checkpoint is an eighth of the budget, or a restart would take about 12 s to load that checkpoint and replay the log, going by how fast the replica now applies it. So a long peak still has checkpoints.
+One that frees a tight disk, replaces a damaged one or serves a peer never waits.
+
+A replica that has sent a checkpoint to a peer keeps the log after it until that peer has caught up, or has made no progress for 30 s. It gives that log up before its own disk is tight.
+A backup that then needs another checkpoint fetches the entries after it into memory meanwhile.

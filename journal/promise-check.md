@@ -68,7 +68,7 @@ machine. Under that release's `record` and Python client, 56,012 and 19,860 reco
 ## Two checks that had stopped checking
 
 Comparing the documents with the rules again at `c116a7f` showed eight groups of promises that were listed neither as checked
-nor as unchecked. Other tests cover each, and [the list](../docs/internals/promises.md#not-checked-here) now names them. Two of the
+nor as unchecked. Other tests cover each, and [the list](../promisecheck/README.md#not-checked-here) now names them. Two of the
 project's other checks turned out to prove nothing:
 
 | check | why | now |

@@ -57,3 +57,20 @@ With 10,000,000 gateways, of which a fifth listen, `6d9d05d4` had one run on 24 
 
 The restart replayed about 2.4 million writes, which is under two thirds of the most that this load can leave. The cause of the changes of primary was not traced. The likeliest is the shared disk, to which
 each replica wrote a checkpoint of 1.2 GB about every 20 s. If so, the shorter distance between checkpoints is partly to blame. They were [later traced to trials](measured-limits.md#ten-million-gateways).
+
+## The rules as built
+
+### The older log
+
+After a checkpoint, the file `summary` lists each closed segment before it, with the sums at both ends of its hash chain, and where an entry begins in each 512 KiB (further apart in a log of over 64 GiB). Opening links those segments to the checkpoint by these sums, and does not read them.
+No entry of one is served until its last entry has been read and has the listed sum. A segment's bytes are never written twice, so that vouches for every earlier entry whose frame verifies.
+Each is checked whole as soon as a read meets damage in it, and otherwise in the background, newest first, once the replica serves or after 30 s. That takes at most a quarter of the time while consumers read the old log.
+
+| the check finds | result |
+|---|---|
+| The last entry has the listed sum | Every good entry of the segment is kept, and each bad one is a hole. |
+| It does not | The whole segment is a hole. |
+
+Meanwhile the replica votes and serves, as one does whose disk has damage that it has yet to find. But its disk is not whole: `status` shows `unchecked_bytes`, `status --wait` and moves wait, and no follower copies its log.
+
+Opening still reads a segment that is not listed, has another size, or overlaps one that is not listed. It reads them all without a good summary, meta record or newest checkpoint, and for a salvage.

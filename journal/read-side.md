@@ -134,3 +134,15 @@ The simulator now has such a second process. `go run ./internal/lab/sim/planted 
 
 It also found a hole in the first repair. A consumer that had resumed at a number of its own sent "unknown" in place of when its position was made, as an HTTPS caller must. In one seed of 8,000 the
 new position began at exactly that consumer's place, and excused it. It now sends both: the number, and that it has resumed.
+
+## The rules as built
+
+### Barriers without the log
+
+A [barrier](../docs/reference/reading.md#caught-up) shows that its primary still led after it was sent. The beats show that, and no barrier is logged. So strangers' sockets cannot make the log grow, and neither a [full disk](../docs/internals/replicas.md#disk-budget) nor a stalled one holds a barrier up.
+
+1. The primary notes the number of its next beat when the barrier arrives. It sends that beat as soon as 2 ms have passed since the last, and asks for answers at once.
+2. A backup that may acknowledge entries names, in its own beats, the last beat that it has heard from its view's primary.
+3. Once a quorum has named that beat or a later one, the primary answers with the commit number that it has applied. It counts only beats of its own view, from the runs that its log admits.
+
+Any later view needs the vote of one of that quorum, so none had committed anything when the barrier arrived. No clock is trusted, and a late or repeated beat names too low a number. The wait is a round trip, and at most 5 ms more.

@@ -62,3 +62,20 @@ Offsets can then only be checked to rise until the last split.
 `drill growth --scale 0.1` passed its audit with 48,384 records. That was on three cores of a machine with a load above 70, where the drill itself ran 3 s late, so its latencies say nothing.
 At `--scale 0.3`, under a load above 110, it passed with 144,633 records, but carried only half the writes in time and ran 20 s late. It has not run at full scale.
 With readers planted to begin the child at the split, the audit failed for all three consumers.
+
+## The rules as built
+
+### Readers
+
+[Reading](../docs/reference/reading.md#across-a-split) says what readers see. A group's **generation** is the number of groups that the cluster had after that group's latest split.
+
+| rule | what it prevents | code |
+|---|---|---|
+| A read names the generation that its reader knows of, and gets the records that were then the group's. | A reader that has yet to hear of a split skipping the moved gateways' records. | `logread/portion.go` |
+| A replica that lacks that generation does not answer. | Both sides serving one record. | `logread/query.go` |
+| The feed serves no place before the split, since it is not filtered. | The same. | `reads/reader.go` |
+| An edge passes on no barrier, and no answer about a position, to a reader of an older generation. | "Caught up" without the child; a commit that the child lacks. | `reads/split.go`, `edge/merging.go` |
+| The first split ends each gateway's waiting read, unless it is of commands. | A listener that waits in group 0 for records which the child stores. | `reads/split.go` |
+| A child's copies of commands are no loss to any reader. | `truncated` for a command that group 0 still serves. | `topiclog/losses.go` |
+| A reader's state for the child is a copy of its state for the parent. | A second open, which could fence a successor or undo a deletion. | `consumer/grow.go`, `mqttconn/branches.go` |
+| Answers from before the split are handed over first, and the cursor grows only then. | A gateway's records out of order; a cursor in the middle of such an answer skipping the rest. | `cursor/merge.go` |

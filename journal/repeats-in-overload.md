@@ -107,3 +107,19 @@ only when its writes are answered, since a grant without replies halves a slow l
 second with and without), so that was not kept.
 
 Many of the remaining duplicates probably cross their answer on the way. An edge cannot tell those from repeats whose answer was lost.
+
+## The rules as built
+
+### Order and retries
+
+A write that overtook an earlier one is held until that one arrives, for at most 50 ms (10 ms over HTTPS).
+Then it goes on, and its `gap` answer makes the client send the rest again.
+
+A repeat of a write that is still in flight on the same connection, or by datagram, is dropped, because the first copy's answer
+serves it. So is a repeat of a queued write that was answered in the last 500 ms, since that answer is on its way. A repeat that adds new writes is cut down to those, and a
+repeat on a new connection gets the answer in place of the first copy, if that has not left the edge. Waiting writes are dropped once their session is known to be over. So a slow primary is not sent
+its load twice over: compare `harrowgate_edge_writes_logged_total` with `harrowgate_edge_writes_applied_total`. A queued registration that is repeated with more writes
+replaces its earlier copies from that binary connection.
+
+While the cluster's disk is full, the edge itself answers `retry_later` to a repeat of writes that the primary has refused
+on that binary connection. It asks the primary again after 10 s, or as soon as there is room.

@@ -62,3 +62,11 @@ Its processors waited for their host about as long as they ran, and the drill fe
 
 All six audits passed. Thirty seconds is long for 12 s of log. At those commits the follower did not fetch a second checkpoint at the end of its copy, which had seemed needless once it applied the log.
 So its node applied all that was written during the copy, after the blocklist had been rebuilt from the same entries. The second checkpoint is back. These runs have not been repeated since.
+
+## The rules as built
+
+### Who knows which lineup serves
+
+Only the replicas. `cluster.toml` lists the lineups on both sides of a group's latest resize, and each command asks them. If they are gone, it asks the edges where to look.
+An edge keeps what it has heard in `lineup-G.json`. A new lineup's primary also tells each edge where it is, through the edge's binary port, so one that was down throughout needs no old replica.
+So does a primary that has moved. It calls the edges in the directory and in its folder's `edges.txt`, with the ALPN `harrowgate-announce/1`, and sends its lineup and every replica's move.

@@ -310,3 +310,13 @@ The simulator was also leaking: some runs with splits left a coroutine suspended
 With a build for each bug, the whole list was too dear to run. One build now holds nearly all, and a run can first try whatever caught each bug before.
 The first whole run missed 19 of 414. Three of those had come to change little or nothing, because a second rule covers the same case, and were rewritten.
 The rest now name a unit test, since a catch by one rare seed is lost whenever the draws shift.
+
+## The rules as built
+
+### Results
+
+At `6b2b8fdf`, 29,327 new seeds ran, and one failed, by a mistake of the oracle. At `3062589a`, 24,117 ran with `-focus any,any`, and two failed.
+One of those gave a replaced worker a batch out of order, which is fixed. [One failure is still open](bugs/open-seeds.md), which is a delay.
+[The journal](simulator.md#the-sweep-of-050) has the earlier sweeps and each cause. A seed replays only at its own commit.
+
+A planted bug counts as caught only if the same test or seed passes without it. At `78454474`, 418 of 420 were caught, by the stories, the first 1,500 seeds or a named unit test. A second run of its randomised test caught one more, and the last is now planted against a unit test that catches it.

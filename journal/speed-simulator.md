@@ -75,3 +75,33 @@ The lesson is that a rule which counts bytes cannot be tested at another scale. 
 - We hoped for 15 µs of simulation for each write, and it takes about 50. No one part stands out: a gateway's state, its ticket's ciphers and five tables all miss the cache.
 - The first version judged a fleet's first 10 s, in which each gateway's first write costs two round trips. Gateways that start in the warm-up now have a ticket already.
 - A small group's p99 is two or three writes, which its link may have lost. The checks count slow writes, and allow for chance.
+
+## The rules as built
+
+### The simulator of speed
+
+`internal/lab/speedsim` runs a [scenario](../scenarios/FORMAT.md) on simulated machines whose links, disks and processors have finite speeds.
+The replicas, edges and gateways are the production cores, with their default settings. It checks speed and no promises.
+
+```sh
+go run ./cmd/harrowgate-speedsim -cases             # every built-in case, in a few lines each
+go run ./cmd/harrowgate-speedsim primary-slow       # one case, or a .toml file, second by second
+go run ./cmd/harrowgate-speedsim -seeds 100         # scenarios drawn from seeds; -first moves the range
+go run ./cmd/harrowgate-speedsim -replay 17 -show   # one of those; -show prints its file instead
+```
+
+Each run is compared with a plain model: what the best quorum of those machines could carry under its best primary,
+if each received, stored and applied the log once, and the primary sent the answers.
+
+| property | it is violated if, for three seconds in a row, |
+|---|---|
+| work | writes wait, and the cluster carries less than 80% of what the model could |
+| bystanders | a group that has not grown, and is within an even share, has a p99 more than 100 ms above its usual one; for priority credentials, more than 25% |
+| recovery | any group does so after the model's backlog has cleared; or if a replica takes over 1.3 times as long as the model's to catch up |
+
+Nothing is required in the two seconds after a machine changes or a backlog ends.
+
+`-scale` shrinks the fleet and the machines' speeds together, which keeps the pressure and shortens the run. It does not change the product's settings,
+so a rule that counts bytes acts differently at a small scale. Cases run at 0.05 and seeds at 0.02, in a few seconds each. A case at scale 1 takes minutes and over 10 GB.
+
+Machines are 2 ms apart, there and back, or 10 ms if the scenario puts them in different sites. The model leaves out the cost of handshakes, the edges' processors, packet loss between machines, and consumers' named positions.

@@ -213,3 +213,45 @@ And a *committed* fork was refused if no other node ran. That one is now written
 | Topics | Keep each topic's count at the split; drop the rows that another row includes. | Drop the rows. The count would take 8 bytes for each topic, and a comparison on every write. A topic that both sides go on writing keeps two rows, each with its next offset. |
 
 `publish` without a credential issues a new name for each run. It ended in `@group-G` only once the cluster had several groups, so a first split served half of the earlier runs from the child. Now it always does.
+
+## The rules as built
+
+### The steps
+
+| step | what happens | code |
+|---|---|---|
+| Turn | The command logs the plan in group 0, which accepts one at a time. So no two children take one index. | `ops/splitting`, `lineup.Splits` |
+| Plan | It logs the plan in the parent. Edges make a core for the child, and link to its replicas. | `groups.Growth` |
+| Copy, follow, offer, fork | As in a resize. The fork's commit is the point of no return. | `replica/moving`, `replica/fork.go` |
+| Hand over | Each edge passes the moved gateways' unanswered requests to the child's core, as retries. An idle connection follows at its next request. | `edge/split.go` |
+| Begin | The child elects a primary. Both sides have applied the fork alike, and a log becomes the child's at the first entry of the child's lineup. | `broker/split.go` |
+| Settle | The child's first message to the parent shows that it has committed an entry. The parent logs that, and writes checkpoints again. | `replica/split.go` |
+| Prune | Each side drops the other's tags, MQTT sessions, receipts and vouchers, about 1,000 with each entry. A child drops all that concerns commands at its first entry. Both keep every topic, since any gateway may write to it and must get its next offset. | `broker/prune.go` |
+
+### The rules
+
+| rule | what it prevents |
+|---|---|
+| Ownership is checked when a request is applied. A replica gives another group's gateway no answer, not even one that needs no log entry. | A write that was taken before the fork and ordered after it, and so runs in both groups. |
+| A replica tells an edge of a split before any later commit number or answer. | A moved gateway being given a number that its group lacks, and a request that nobody sends on. |
+| The child can copy the parent's log only as far as the fork. | A child that has some of the parent's later entries. |
+| The parent writes no checkpoint and deletes no log until the split has settled. | The log through the fork being deleted while the child may still lose its copies. |
+| Group 0 allows the next split only after the parent has logged the fork, or that the split is called off. | Two groups with one index. |
+| A door sets a gateway's deadlines and expiries by the clocks of the group that owns it now. | A write that runs late, or is stored as expired, once the two groups' clocks differ. |
+| A parent's replica gives the child no count of the clock once it has applied the fork, or while it has yet to apply a jump of the clock. | The parent's wrongly set wall clocks making the child's records expire early. |
+| A salvage that must cross a hole in a parent's log also settles its split. | A salvage that fails because the floor may not rise. |
+| A salvage keeps a fork that its survivor does not know to be committed only if the cluster's map has that split at that commit number. | Gateways given to a group that never began; two groups that disagree on where their logs part. |
+| An MQTT session never expires in the group that does not own it. | The deletion of positions that its client still uses. |
+| Pruning does not raise the receipts' [horizon](../docs/internals/glossary.md#writing). In a root it spares the names that end in `@group-G`, and all that was last used before format 5. | Unknown outcomes for the group's own gateways. |
+| A group refuses a map that differs from its own on whether a split moved all. | An older operator's program, which drops that flag, giving half of the gateways to two groups. |
+| A group that hears of a split which its log lacks logs it, and gives those gateways up. | A parent that has gone back in time taking them back. |
+
+A child begins with its parent's history id, because checkpoints carry that. So its replicas may copy from the parent, and a replica stops if its log says that it is of another group.
+
+On an edge the child's core has its own lock from the start. A hand-over holds both locks, the parent's first.
+Each connection has a `hub.Seat`, through which its door locks the core that serves it now, so a connection stays with its door and its poller.
+The datagram door keeps its state for each group in a *desk*, and gains one for the child, with a copy of the parent's guard against replays.
+
+Pruned elements stay in their tables' free lists until a restart, and new gateways use them. So a split frees little memory at first: [the journal](splitting.md#ten-million-gateways) has the figures.
+
+`split.pml` checks the first five rules with Spin, and takes each group's log as one committed sequence. The [simulator](../docs/internals/simulator.md) runs the real code: `go run ./cmd/harrowgate-sim -focus split`.

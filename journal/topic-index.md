@@ -44,3 +44,17 @@ two thirds of that in comparing topics. `-bench Seal`, in ns a write, on a share
 | **By radix, seven bytes at a time** | 98, 90, 92 | 224, 216, 201 |
 
 One `valves/7` among the `meters/gw-` topics leaves no shared start, and then the first sort found nearly all its eight bytes equal.
+
+## The rules as built
+
+### Index
+
+The index lists the entries that hold each topic, so that a reader of a narrow prefix skips the others. Each replica builds its own behind the
+applied log, in sorted runs that it merges eight at a time. A run for 256 MiB of log or more (less under a budget of 4 GiB) is a file, of which only a directory stays in memory.
+A restart builds the smaller runs again.
+
+A run also copies the verdicts that were logged over 128 KiB after their entries (less under a budget of 4 GiB), at about 5 bytes a write. An overload puts megabytes between the two, and a reader would otherwise read those several times.
+The index's files are at version 2. Those of version 1, which have no verdicts, are still used. After a rollback, release 0.4.0 builds its own again.
+
+It is only a cache. Its files are checksummed and never synced, and a stretch without a good run is scanned until that has been made again. So is one
+whose run would take over a quarter of its size. The files count against the disk budget.

@@ -119,3 +119,16 @@ Real processes in network namespaces, with 60 listeners, half of them by UDP:
 Listeners by TCP were too busy in those runs to show anything. With the gateways' process frozen, it had 128 connections to the edges before a power cut, and still 128 at 25 s after their return. With the recall, 1 of 130 was left after a second.
 
 **Not tried:** a NAT, a firewall or a load balancer on the way, any of which may drop that SYN; and a large fleet. By arithmetic, 500,000 registrations take about 50 MB of file, and at least 10 s to recall.
+
+## The rules as built
+
+### Waking listeners
+
+[Listening](../docs/reference/listening.md) has the protocol. The edge's feed watches one *stem*, such as `commands/`, for a whole fleet, so the replicas know nothing of any listener, and a change of replica costs one frame.
+For each level of each record's topic the edge notes the newest commit number, on a board with a lock of its own. That answers a `Listen`, and a write's `newest`, without asking a replica.
+
+Every edge gets every command, so a replica compresses the feed's answers of over 64 KiB. A feed that is behind asks for its next answer before it works through the last.
+
+A record wakes the listeners of its prefix. The feed keeps a fleet's records for 20 minutes, within 1 KiB for each listener and up to 256 MiB for meters that sleep. Each record links back to the previous one of its prefix.
+So any edge serves a `Collect` from memory, by the same reader code as any other read, and with the same checks of expiry and cancellation.
+For a gateway's *lead* the edge makes that read itself, and sends the answer as the wake-up. A stem that brings over 8 MiB in 10 s, and 256 KiB more for each gateway that needs it, is watched prefix by prefix for an hour.
