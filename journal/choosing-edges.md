@@ -108,3 +108,38 @@ It answers a change of a position with `retry_later` at once, and [dismisses](..
 In the last case, and before it has heard any replica, an edge keeps a new gateway's connection waiting, and greets it when the cluster is back. So a fleet returns at once, however long it has backed off.
 
 A client that offered no ALPN protocol is assumed to be unable to try another edge without hanging up. An edge that hears no replica lets it go after 5 s.
+## The Go client's rules in full
+
+[The protocol](../docs/reference/protocol.md#timers) has the rules that another client should follow. These are the Go client's, with all their tuning, as of 0.7.0.
+
+### On a TLS connection
+
+| timer | value |
+|---|---|
+| round trip | Mean and deviation as in RFC 6298, from requests sent only once, leaving out samples over 15 s. A sample counts for at most twice the wait before a first repeat. The first guess is a third of the time from dial to greeting, or four times the wait for the greeting alone if that is less. |
+| repeat | After the mean plus the largest of 4 deviations (at most the mean, or 1 s), half the mean and 150 ms; plus up to an eighth as jitter. It grows by half with each timeout, to 3 s or twice its base, until the next sample. If the mean is over 1 s, the first two timeouts do not count. |
+| after `gap` | At once, but a round trip after the last repeat at the earliest. An edge has already held the early write for 50 ms. |
+| after `retry_later` | The hint, or 10 ms doubling to 1 s if that is longer; plus up to a half as jitter, but at most 500 ms while it waits for a slot. |
+| dial | 30 s with the handshake while another edge is free to be dialled, and otherwise 10 s, since a stopped edge still accepts TCP. The 10 s double to 80 while dials time out. |
+| greeting | After the handshake, as long again as the dial took, and at least 600 ms. After one, two and more lost greetings, add 0.6, 1.8 and 4.2 s. At most 15 s. If another edge is free, keep the connection, and dial that after half this time and at least 1.5 s. |
+| idle connection | A ping after 30 s. |
+| a link that only its handshake has shown to be slower than 1 s | While an answer is awaited, a ping at least every 3 s. Any quicker round trip replaces the estimate. |
+| redial | After a random wait below 50 ms, doubling to 5 s. |
+
+*Late* is the repeat timeout before it grows. Any frame ends a silence.
+
+| when | a client should |
+|---|---|
+| An answer is late | Repeat, and ping. |
+| The ping is late too | Dial another edge, and keep the connection. Move if the new edge greets while the old is still silent, or is under half as slow. |
+| That dial was needless | Wait twice as long before the next, for five minutes. |
+| A move has brought no answer | Wait 4 s before the next, doubling to 60 s. |
+| An edge hangs up after the handshake, or says `Wait` | It may be cut off from the replicas. Keep the silent connection for five minutes, and wait about 0.05, 10, 30 and then 60 s after each such refusal. |
+| It has said `Wait` | Keep that connection too, unless it is silent for 15 s, and at most two such. With no other connection, dial again after 50 ms, and four times as long each time, up to 60 s. |
+| A dial is slow | Dial another edge beside it, up to three, and keep the first to greet. Wait a handshake's time after a silence, and otherwise twice that and at least 1.5 s. Double it for each. To try a fourth, give up the newest of the three. |
+| No frame for 5 s, or 6 times late (60 s at most) | Hang up. This doubles with each silence since the last answer. |
+| Pings are answered, and no request for 30 to 60 s | Move. This doubles each time. |
+| Over 8 KiB is in flight | Repeat only once a pong shows that the edge has read it. Allow 6.5 s more of silence, and after one upload has been given up, 0.4 ms for each byte, doubling. |
+
+An edge gets a strike for each failure, up to three, and loses them by answering. Try the edge with the fewest, and among
+equals follow an order that differs between clients.
