@@ -30,3 +30,10 @@ What a client's packets cannot tell, a tag does.
 | The credential's last tag, which other writers use | Two programs on one gateway would swallow each other's messages. |
 | The session's highest tag | Paho for Go repeats in any order, so a lost first copy that came after a higher tag would be acknowledged and dropped. That is a planted bug. |
 | **The session's 128 highest, with checksums** | Chosen. It takes 2 KiB in a session that uses tags. What it cannot judge is refused, never dropped. |
+
+## Rules that stock clients need
+
+- Paho for Python repeats a PUBLISH after its PUBREL if it needs several tries to reconnect. With 1,000 clients and a node killed every 2 s, one message in 180 was stored twice.
+- Mosquitto, Paho for Python and MQTT.js hand a message to their program at its PUBREL. So the session commits a record's packet id before the first PUBLISH, and commits the PUBREC before the PUBREL. On a full disk these commits use the reserve, as a position's do.
+- Mosquitto counts against its window each message that has had no PUBREL, or two PUBLISHes. PUBRELs for the unused id 32768 give it those places back.
+  Some libraries fail at such a PUBREL, so a client that may not be Mosquitto is closed at its ninth withheld PUBREL instead, and reconnects with room. For the same reason tracers stop if a connection fails before it has answered one.

@@ -123,3 +123,37 @@ Only a PUBCOMP before its commit could shorten that, and [that loses messages](#
 
 The first figures, with goroutines, were from four cores of a machine that was busy with other work. QoS 1 was 1.95 times the best peer, and QoS 2 59-74% of QoS 1.
 With 15,000 connections at one edge the p99 was 25-97 ms, against the TLS door's 19-31, and the edge took 60% more processor time. That led to the poller.
+
+## Why it differs from the standard
+
+The numbers are those of the normative statements in appendix B of the OASIS standard for MQTT 5.
+
+| statement | what Harrowgate does | why |
+|---|---|---|
+| 3.1.2-8 | Any later CONNECT of the client drops a will that is not yet stored, even with a clean start. So do a revocation and a salvage. | A device that is back must not be reported as gone. |
+| 3.1.2-4 | A clean start leaves a gateway's shared positions, and a new subscription may begin with earlier records. | No way of connecting may lose a command. |
+| 3.1.2-23, 4.1.0-1 | With more than 8 persistent sessions, one can [give way](../docs/reference/mqtt.md#limits) early. | The state is bounded. |
+| 3.1.2-22 | The keep-alive does not run while the edge is not reading from the client. The edge then sends PINGRESPs unasked. | The client's pings lie behind messages that wait for room. |
+| 4.1.0-2 | A session can [outlast its interval](../docs/reference/mqtt.md#sessions). | A client must not lose it because the cluster was down or full. |
+| 3.1.2-10, 3.14.4-3 | A will is stored despite a DISCONNECT, if the edge dies before it has logged that. | The cluster cannot know of it. |
+| 3.1.2-24 | A CONNACK ignores the client's Maximum Packet Size, but for its reason string. | Its properties are limits that the client must know. |
+| 3.1.3-2, 3.1.4-3 | A client identifier names a session only within its credential. A replaced connection at an edge that is cut off [closes late](../docs/reference/mqtt.md#sessions). | One device must not take over another's session. |
+| 3.2.2-3 | A session that exists may be called [not present](../docs/reference/mqtt.md#a-session-that-is-not-present). | Only that makes a client subscribe again. |
+| 3.3.1-3, 4.3.2-2, 4.3.3-2 | A first delivery may have DUP. | The cluster does not record what was sent at QoS 1. |
+| 3.3.1-5, 3.3.1-6 | Commands are not retained. Between groups, [their clocks](../docs/reference/mqtt.md#retained-messages) decide which message is the later. | A command would run again. No write involves two groups. |
+| 3.3.1-12 | A subscription that starts in the past also gets replaced messages with RETAIN. | It reads them from the log, in order. |
+| 3.3.2-3, 4.7.3-4, 3.3.2-15, 3.3.2-17, 3.3.2-20 | Some characters of topics and properties are [escaped](../docs/reference/mqtt.md#delivery). The user properties `harrowgate-*` and `mqtt-retain` are dropped. | Other writers may store what MQTT cannot carry, and a client must not pose as the edge. |
+| 3.3.2-4 | A Payload Format Indicator of 0 is left out. One of 1 on a payload that is not UTF-8 becomes a user property. | 0 is the default, and a subscriber may close its connection at the other. |
+| 3.3.2-5, 3.3.2-6 | A consumer gets expired records, without a Message Expiry Interval. | An audit needs every record. |
+| 3.3.4-2 | [Some messages](../docs/reference/mqtt.md#delivery-at-qos-2) of a subscription at QoS 2 go at QoS 1. | Their packet ids cannot be stored. |
+| 4.3.3-4, 4.3.3-7 | A gateway is not sent an expired or cancelled message again, nor its PUBREL. | A late command can do harm. |
+| 3.8.3-3 | No Local covers a client's last 32 connections. | The state is bounded. |
+| 3.8.4-7, 3.8.4-8 | A record goes at its subscription's QoS, which is at least 1 if that has a position. | Records have no QoS, and only an acknowledgement may release one. |
+| 3.8.4-1, 3.10.4-4 | A packet with [too many filters](../docs/reference/mqtt.md#limits) to answer closes the connection. | The state is bounded. |
+| 3.10.4-3 | A message at QoS 1 that is on its way at an UNSUBSCRIBE is not sent again after a reconnection. | The position from which it would be read is gone. |
+| 4.4.0-2, 4.8.2-6 | A message that was acknowledged or refused just before its edge died can come again. | Acknowledgements are committed in batches. |
+| 4.3.3-10 | A different message under a held packet id is stored. | Its client has lost its state, and the message would be lost in silence. |
+| 4.4.0-1 | A repeat at QoS 1 may have another packet id. A retained message is sent again only at the next SUBSCRIBE, and a shared one goes to another member. | Storing each delivery would cost a commit. |
+| 4.5.0-1 | An age or size limit, or a discard, can delete records that a session has yet to get. | The operator has chosen that. |
+| 4.13.1-1 | Some protocol errors leave the connection open. A wildcard in a topic, or No Local on a shared subscription, is refused by itself. A misplaced or repeated property, a wildcard in a Response Topic, and passing the Receive Maximum, are tolerated. | Stock clients would repeat the packet for ever. |
+| section 4.7.1.2 | `a/#` does [not always](../docs/reference/mqtt.md#subscribe) match `a`. | The right to the prefix `a/` does not cover `a`. |
