@@ -143,3 +143,34 @@ A client that offered no ALPN protocol is assumed to be unable to try another ed
 
 An edge gets a strike for each failure, up to three, and loses them by answering. Try the edge with the fewest, and among
 equals follow an order that differs between clients.
+
+### When a Go consumer moves
+
+A Go consumer allows an answer to be only 0.75 s late while records come quickly, or if it took under 100 ms to connect and waits at no second edge.
+
+A Go consumer also leaves an edge whose answers trickle in, as on a link that loses packets. That is when they have spent 0.75 s arriving since it last caught up, and each megabyte earns a second back.
+If it has to leave every edge, or three, in quick succession, it takes its own link for slow and stays for 30 s. That doubles up to 32 minutes while no move helps.
+Each move discards the unfinished answer, so a gateway moves only if its records had been coming quickly.
+
+### By datagram
+
+A window goes to one edge. A **miss** is a timeout in which that edge said nothing.
+
+| when | a client should |
+|---|---|
+| Nothing has come back for the mean round trip and a margin | Count a miss, and send the window to another edge. The margin is 4 deviations, but at most the mean, and at most half of it or 1 s; and at least a quarter of the mean and 80 ms. After a *long pause*, of over one to two minutes, it is at least 150 ms until the next answer. If the mean is under 40 ms and there is a third edge, the second timeout is no longer than the first, and later ones are as usual. |
+| `Held` has come | Stay, and repeat after 750 ms, or two timeouts if that is longer, growing to 5 s at most. If the window before was held too, first wait half as long again as that took, up to 5 s. Leave the answer's time out of the estimate. |
+| `CutOff` has come | Move at the timeout, but do not count towards a dial. |
+| A miss | Cut the window from 16 full datagrams to 2, and then to 1. Each answer without a miss widens it: 2, 3, 16. At one, new writes wait for an answer and then share a datagram. |
+| A reply after two or more misses | The way is *lossy*, for five minutes. Keep up to three steps of the back-off, and drop one for each answer without a miss. |
+| `retry_later`, unless it waits for a slot | Shrink the window to one datagram, and ask for no lease. Wait for the hint, or for 100 ms that grow by half with each step, to 5 s with their jitter. A refusal adds two steps. Any other answer drops one, and the window grows once none is left. |
+| Four misses in a row, and 20 s of silence if the way is lossy or the request follows a long pause | Dial as well. If an edge greets first, use that connection, and ping by datagram at waits that double to 10 minutes. A pong ends the fallback. |
+| That is the only reason to dial, no dial has failed since the last answer, and the way is not lossy | Offer [`harrowgate-fallback`](../docs/reference/protocol.md#labelling-a-hello), so that an edge that is dropping datagrams can turn the dial away. |
+| Three dials in a row fail as well | The edges are down. Dial only every 15 to 75 s, one edge at a time, and leave it to datagrams to find them. |
+| Meanwhile | Every 5 to 10 s, open a TCP connection and close it, with no handshake. Once that works, stop. If datagrams still fail about 5 s later they may be blocked: dial then, and offer `harrowgate-fallback`. |
+| Twice in a row that happened with frames over 360 bytes | Send such frames by TLS for an hour. |
+| More misses | Wait at least a quarter of the silence so far, up to 4 s. |
+| Two misses in a row with pieces | Send such writes by TLS for five minutes. |
+| A hint | Get a new ticket: at once if this one is over 10 s old or from before a reboot, and otherwise at the next miss. Forget any `Held`. |
+| A write is too large for pieces, it has over 256 queued, or its windows have taken several datagrams without a pause for 256 writes, or for 64 in a second | Use TLS, and hang up 30 s after the need ends. If an edge holds the window, add nothing to it, and move once it is answered. |
+| After every 256 answers and a minute, and a few times sooner if the round trip is over 700 ms | Ping a random edge, and move there if it is as quick. So a fleet spreads back over edges that return. |

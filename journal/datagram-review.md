@@ -55,3 +55,12 @@ A day's rotation of keys on real time, a flood from strangers, forged source add
 - The faults were expected in the cryptography, and none was there. The worst was in the client's timers, where a correction reset the timeout.
 - By reading, the frozen edge seemed safe: it has heard no primary, so it should say `CutOff`. But the replicas' messages wait in its
   sockets too, and made it think that it was in touch.
+
+## Running the tests
+
+    go test ./internal/proto/seal ./internal/edge/datagrams ./internal/edge/datagramdoor
+    go test ./test -run 'Ticket|Datagram'
+    go test ./internal/proto/seal -run '^$' -fuzz FuzzOpen
+
+In half of the [simulator](../docs/internals/simulator.md)'s seeds, gateways use datagrams, while an eavesdropper replays requests to any edge and replies to
+their gateway, keys are replaced, clocks are wrong and UDP is blocked.

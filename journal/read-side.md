@@ -146,3 +146,21 @@ A [barrier](../docs/reference/reading.md#caught-up) shows that its primary still
 3. Once a quorum has named that beat or a later one, the primary answers with the commit number that it has applied. It counts only beats of its own view, from the runs that its log admits.
 
 Any later view needs the vote of one of that quorum, so none had committed anything when the barrier arrived. No clock is trusted, and a late or repeated beat names too low a number. The wait is a round trip, and at most 5 ms more.
+## How reads are served
+
+| reader | served by | costs |
+|---|---|---|
+| at the end of the log | The edge's one **feed** from a backup, which carries only the prefixes that its readers wait on | Memory at the edge, and its own records |
+| behind | **Scans** at the backups, on other connections. Readers that lie close together share a pass, and one that is far behind uses all the backups. | The entries that hold its topics, which the [index](../docs/internals/storage.md#index) lists |
+| a share | Scans. All shares read each **stripe** of 32,768 commit numbers at the same backup, which decodes it once and caches its records. | Its own records, if another share of the same prefix and count has just read there. Otherwise as above. |
+
+While shares catch up, one that gets 96 to 384 MiB ahead of a quick one waits up to 300 ms for each read, so that the cache still serves both. A share near the end of the log never waits.
+
+One connection carries only so much. A Go consumer that is 16 MiB behind, and waits for records, reads stretches of 8 MiB on four connections, to different
+edges if it has them, and holds up to six stretches. A stretch that takes three times as long as the last one is read from another edge instead. A consumer whose records have
+been coming steadily leaves an edge that is silent for a second. Gateways keep to one connection.
+
+A named reader's first read on a connection is a scan, since only a replica knows whether the reader has missed records. So is that of an MQTT subscription, of each HTTPS call, and of a cursor whose view the feed has not seen.
+An answer's records are all of one view.
+
+Scans never stand in front of the feed. The primary serves reads only when no backup is current, or when a read names it.

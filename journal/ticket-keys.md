@@ -41,3 +41,15 @@ An edge that sees such a rise while the first group is down drops its keys. Befo
 or for 2 s if it has just started. Stolen keys would return only if the first group ran for that long without the revocation, and then went down. They would end when it came back. Changing `ticket_key`, as the remedy for a theft says, ends them in any case.
 
 The tests are `TestTicketsOutlastARestartOfEveryEdgeWhileTheFirstGroupIsDown` and `TestRevokingAnEdgeEndsTicketsWhileTheFirstGroupIsDown` in `test`, and `internal/edge/datagrams/keyring_test.go`.
+
+## A seed's life
+
+The nonce's last byte marks a priority credential, so that Linux can give its datagrams a socket of their own.
+
+| a seed | |
+|---|---|
+| is drawn | by the first group's primary, at random, a day before its day of sealing tickets |
+| is passed on | four times a second on every link to that group, in both directions. So it outlasts any restart that one replica or edge outlasts. |
+| is stored | by each replica of every group, in `tickets.locked` beside its data folder. Edges lock that copy with a key made from their `ticket_key`, which replicas lack. It is never in the log or a checkpoint. |
+| is dropped | five days after its day began, when its tickets end |
+| is replaced | with all the others, when a certificate of any edge is revoked, unless `remove-edge` does it without `--stolen`. An edge takes that from more than half of the serving replicas in its reach, so one replica cannot prevent it. |
