@@ -113,3 +113,15 @@ That one first gave 73 ms. Its gateways are meant to have run before, but began 
 - A write with a deadline or an expiry still reads the cluster's clock first. An old reading has stretched deadlines before, so it was left alone.
 - A write that is turned back asks first, which makes three round trips, as before. Sending it again at once would make two, but it could not be withdrawn while another program holds the credential.
 - A first write that leaves the gateway and meets silence ends as "may have run" where it used to be "did not run". A lost request and a lost answer look alike, so no protocol with one round trip can do better.
+
+## Why both proofs are needed
+
+After a salvage, a client sends a write again only with [two proofs](../docs/reference/vouchers.md#after-a-salvage).
+
+No client can do with less. In each row below it hears the same in both runs, and sending the write again would run it twice in the second.
+
+| the write never ran | it ran |
+|---|---|
+| It went to an old edge, or was repeated after a silence, and the old cluster had stopped. | The old cluster was only cut off from the operator, and its answer was lost. |
+| It was sent just after the new cluster's start, and the answer came slowly. | It was sent just before, and the network delivered it to both clusters. |
+| It was sent in the outage, after the moment at which an operator saw the old cluster stop. | It was sent before that moment and its answer was lost. The gateway's machine was then paused, with its clocks. |
