@@ -108,6 +108,7 @@ It answers a change of a position with `retry_later` at once, and [dismisses](..
 In the last case, and before it has heard any replica, an edge keeps a new gateway's connection waiting, and greets it when the cluster is back. So a fleet returns at once, however long it has backed off.
 
 A client that offered no ALPN protocol is assumed to be unable to try another edge without hanging up. An edge that hears no replica lets it go after 5 s.
+
 ## The Go client's rules in full
 
 [The protocol](../docs/reference/protocol.md#timers) has the rules that another client should follow. These are the Go client's, with all their tuning, as of 0.7.0.

@@ -146,6 +146,7 @@ A [barrier](../docs/reference/reading.md#caught-up) shows that its primary still
 3. Once a quorum has named that beat or a later one, the primary answers with the commit number that it has applied. It counts only beats of its own view, from the runs that its log admits.
 
 Any later view needs the vote of one of that quorum, so none had committed anything when the barrier arrived. No clock is trusted, and a late or repeated beat names too low a number. The wait is a round trip, and at most 5 ms more.
+
 ## How reads are served
 
 | reader | served by | costs |
