@@ -41,6 +41,17 @@ The kernel now takes about 9 µs, which is what the whole prototype took. Segmen
 
 The write before the run took four requests, as any first write does in a table that turns over within a round trip. The drill knows that nobody else has its credentials, so it now sends that write at once. A million took 8 s, against 12 and 27 s in two earlier runs.
 
+The later figures, by which a run is sized, are from an AMD EPYC that other work kept busy, with 10,000,000 gateways:
+
+| part | memory | processor time |
+|---|---|---|
+| shards, 50,000 writes/s in all | 3.0 GiB, of which 1.3 are the sleepers; about 13 kB more for each gateway that is awake | 28 µs for a write that wakes its gateway, measured with 300,000 gateways in one shard at 25,000 writes/s |
+| observer, reading three replicas | 1.6 GiB, and 1.9 with the final audit | 7 µs a write |
+| the audit alone, of 40,000,000 writes to 10,000,000 topics | 2.9 GiB | 0.7 µs a write, and 3 s at the end |
+
+The first two rows come from `drill FILE --warm --warm-for 60s --replicas 3 --receipts 16000000 --shards 4 --edges 4`, for one periodic group with `interval = 200`
+and `duration = 45`. The last is `go test ./internal/lab/drill/audit -run - -bench TenMillion -benchtime 1x`.
+
 Wrong guesses:
 
 - An awake gateway was reckoned at 4 kB, and 3,000,000 were allowed. With garbage it is about 13 kB, so the limit is now 125,000 for each shard.
