@@ -64,15 +64,15 @@ def prepare(layout_file: Path, program: Path, kit: Path, driver: Path | None) ->
     (kit / "scenario.toml").write_bytes(run(kit / "driver", "drill", layout["scenario"], "--show"))
     cluster, sites = kit / "cluster", layout["site"]
     edges = [host for site in sites.values() for host in site["edges"]]
-    placement = [f"--site={name}={','.join(site['replicas'])}" for name, site in sites.items()]
+    placement = [(f"--site={name}=" if len(sites) > 1 else "--replicas=") + ",".join(site["replicas"]) for name, site in sites.items()]
     run(program, "init", "--dir", cluster, *placement, "--edges", ",".join(edges), *layout.get("init", []))
     for host in private_edges(layout)[1]:
         run(program, "add-edge", host, "--dir", cluster, "--timeout", "1ms")
     # init would deal replicas over the hosts that are to be added, if it were told of them.
     text = (cluster / "cluster.toml").read_text()
     for name, site in sites.items():
-        if "added" in site:
-            text = text.replace(f"\n{name} = [", f"\n{name} = [" + "".join(f"'{host}', " for host in site["added"]), 1)
+        new = [host for host in site.get("added", []) if host not in site["replicas"]]
+        text = text.replace(f"\n{name} = [", f"\n{name} = [" + "".join(f"'{host}', " for host in new), 1)
     (cluster / "cluster.toml").write_text(text)
     write_views(kit, layout)
 
@@ -263,6 +263,17 @@ class Machine:
         for file in self.work.glob("*.pid"):
             self.signal(file.stem, number)
 
+    def slow(self, begin: int, end: int, share: float) -> None:
+        """Lets the edge run only for a share of every 100 ms, as the drill's action "slow" does."""
+        start = int((self.work / "start").read_text())
+        edge = next(name for name, host in self.nodes() if host == self.host and name.startswith("edge"))
+        time.sleep(max(0, start + begin - time.time()))
+        while time.time() < start + end:
+            self.signal(edge, signal.SIGSTOP)
+            time.sleep(0.1 * (1 - share))
+            self.signal(edge, signal.SIGCONT)
+            time.sleep(0.1 * share)
+
     def freeze(self) -> None:
         self.signal_all(signal.SIGSTOP)
 
@@ -295,6 +306,9 @@ def main() -> None:
     on_machine("wait", "wait for those parts to end")
     on_machine("report", "on one machine: gather the records and audit them").add_argument("faults", nargs="*", help="as for drill merge --fault")
     on_machine("collect", "copy its logs, trace, profiles and any report to a folder").add_argument("folder", type=path)
+    slowing = on_machine("slow", "starve its edge between two seconds of the run")
+    for name, kind in ("begin", int), ("end", int), ("share", float):
+        slowing.add_argument(name, type=kind)
     on_machine("freeze", "make its processes fall silent")
     on_machine("kill", "kill its processes")
     args = vars(parser.parse_args())
