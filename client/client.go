@@ -103,7 +103,7 @@ func New(cfg Config) (*Client, error) {
 	c.datagrams.transport, _ = c.edges.transport.(DatagramTransport)
 	c.core, err = gateway.New(gateway.Config{
 		Window: cmp.Or(cfg.Window, wire.MaxWindow), Random: rand.Uint64, Edges: len(cfg.Edges), Memory: c.saved.route,
-		Datagrams: c.datagrams.transport != nil, Lease: cfg.Lease, Transient: cfg.Outbox == nil,
+		Datagrams: c.datagrams.transport != nil, Lease: cfg.Lease, Transient: cfg.Outbox == nil, Priority: identity.Priority,
 	}, c.saved.session, writes)
 	if err != nil {
 		return nil, err

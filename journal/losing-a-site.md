@@ -27,6 +27,22 @@ That run reports a late recovery, because a gateway learns that its edge is gone
 
 Groups of three keep the stretch. There one other replica's word would be enough to end a view on a busy machine.
 
+## A copy for a third edge
+
+[On thirty machines](where-the-time-goes.md#the-misses-and-what-stands-in-the-way) the p99 was still 258 to 266 ms, with a bump of waits that fitted two timeouts. A sender knew six edges, of which two were lost.
+
+A priority credential on a link of under 40 ms now sends its first repeat to the next two edges, and stays with the one that replies first. If both are silent it goes on to a fourth.
+The cluster may log both copies, and runs one. Both count as copies when the client must prove that a write did not run.
+
+These are the simulated p99s of the worst 10 s, for seeds 1 to 3 of the command above.
+
+| edges | commands before, ms | after | meters before | after |
+|---|---|---|---|---|
+| 6 | 219, 216, 224 | 164, 170, 177 | 596, 593, 592 | 595, 593, 593 |
+| 15 | 226, 223, 227 | 199, 189, 188 | 630, 624, 626 | 629, 626, 628 |
+
+With 15 edges, five are lost, so a third try can still meet a dead one. A command that must first read the cluster's clock sends that request to one edge at a time, as before.
+
 ## Not built
 
 | idea | gain, estimated | why not |
@@ -34,7 +50,7 @@ Groups of three keep the stretch. There one other replica's word would be enough
 | A shorter silence than 150 ms | as much | Hosts pause machines for that long, and each pause would be an election. |
 | Invite while the candidate saves its view | two syncs | It changes the order that the model of elections checks. |
 | Tell edges of the winner before its first entry commits | 10 ms | The primary would need a queue from before its term. |
-| Repeat to two edges at once | 100 ms for the second kind | Each such write would be logged twice, just when edges are short. |
+| Let every gateway repeat to two edges at once | 100 ms for the second kind | Each such write would be logged twice, just when edges are short. |
 
 ## Wrong guesses
 

@@ -124,7 +124,7 @@ At the peak an edge took 1.1 cores for 33,000 writes a second, and a replica 1.2
 | Fleet commands are heard after 3.2 to 4.5 s. | The same, and senders were let in far faster than gateways were woken. With that mended, about 100,000 a second pass, each with a logged permit and a confirmation in one group. | Still missed. The edges' packets would allow five times that rate. |
 | Other writes wait up to 246 ms during a million commands, and 365 in run 11. | Pacing lets a queue stand, on top of an everyday p99 that is already 160 to 200 ms. | Still missed, in most runs. |
 | The everyday p99 was 217 to 266 ms in three runs. | The hosts then withheld 11 to 13% of the cores. Both the first and the third build also had runs of 160 to 170 ms, at 6 and 10%. | The machines, by that inference. |
-| A command waits 258 to 266 ms with a site lost. | The waits have a bump at 120 to 160 ms and another at 220 to 280, which fit [one and two timeouts at dead edges](losing-a-site.md). Each sender knew six edges, of which two were lost. | Still missed. Sending a priority write's first repeat to two edges should remove the second bump, and was not built. |
+| A command waits 258 to 266 ms with a site lost. | The waits have a bump at 120 to 160 ms and another at 220 to 280, which fit [one and two timeouts at dead edges](losing-a-site.md). Each sender knew six edges, of which two were lost. | Missed in these runs. A priority write's first repeat now [goes to two edges](losing-a-site.md#a-copy-for-a-third-edge). |
 
 **The tail with a site lost is within the target, but has little margin.** Three of five replicas are then the whole quorum, so the slowest sets the group's rate.
 In run 7 two of them wrote their checkpoints just then, for 4 and 5 s, where [a replica's turn](postponing-checkpoints.md) is 2 s. Their group carried 160,000 to 220,000 writes a second of its 250,000.

@@ -33,6 +33,7 @@ type Config struct {
 	Datagrams bool          // the host can use a ticket, so the core asks for one
 	Memory    route.Memory
 	Lease     bool // never yield: keep each session until it is closed, and take turns
+	Priority  bool // the credential has priority, so its first repeat may go to two edges
 	// Transient says that the host saves nothing. The core then asks for a short voucher, and returns it when it leaves.
 	Transient bool
 }
@@ -63,7 +64,7 @@ type Effects struct {
 	// give them the deadline Expired for the next core, and nothing may undo it.
 	GivesUp bool
 	Frames  []byte  // the buffer given to Poll, with all that Sends holds
-	Sends   [4]Send // in order; most are empty
+	Sends   [5]Send // in order; most are empty
 }
 
 // A Send is whole frames, back to back, for one path. On a datagram path each
@@ -274,6 +275,7 @@ func (c *Core) Poll(now time.Duration, buf []byte) Effects {
 	c.tend(now)
 	path, moved, ok := c.route.Pick()
 	c.path = path
+	var repeated bool
 	if ok {
 		if moved {
 			c.repeat(now)
@@ -281,12 +283,15 @@ func (c *Core) Poll(now time.Duration, buf []byte) Effects {
 		buf = c.endTurn(now, buf)
 		c.beginTurn(now)
 		c.confirmSession(now)
-		buf = c.transmit(now, buf)
+		buf, repeated = c.transmit(now, buf)
 		buf = c.askClock(now, buf)
 		buf = c.keepAlive(now, buf)
 		buf = c.sayGoodbye(now, buf)
 	}
-	effects := Effects{Save: c.dirty, Remove: c.remove, Frames: buf, Sends: [4]Send{{path, buf[start:]}}}
+	effects := Effects{Save: c.dirty, Remove: c.remove, Frames: buf, Sends: [5]Send{{path, buf[start:]}}}
+	if repeated && c.cfg.Priority {
+		c.hedge(now, &effects)
+	}
 	c.route.Update(now, c.need())
 	c.probe(now, &effects)
 	c.stats.BytesSent += uint64(len(effects.Frames) - start)

@@ -43,12 +43,12 @@ func (c *Core) resendAt() time.Duration {
 }
 
 // transmit numbers what the window allows and sends it, in one frame with
-// whatever is due to be repeated.
-func (c *Core) transmit(now time.Duration, buf []byte) []byte {
+// whatever is due to be repeated. It reports whether it has repeated any write.
+func (c *Core) transmit(now time.Duration, buf []byte) (frames []byte, repeated bool) {
 	v, a := &c.visit, &c.state.Attempt
 	c.stampRecovered(now)
 	if !a.active() || v.unstamped {
-		return buf
+		return buf, false
 	}
 	asked := a.Numbered > 0 || v.bare.sends > 0
 	if !c.awaiting() || !asked && !v.paused {
@@ -56,7 +56,7 @@ func (c *Core) transmit(now time.Duration, buf []byte) []byte {
 	}
 	repeat := (asked || v.confirming && v.paused) && v.retrying && now >= v.retryAt
 	if !repeat && (v.paused || (c.route.Congested() || c.route.Draining()) && a.Numbered > 0) {
-		return buf
+		return buf, false
 	}
 	from := a.Numbered
 	if repeat {
@@ -65,14 +65,24 @@ func (c *Core) transmit(now time.Duration, buf []byte) []byte {
 	}
 	c.number(now)
 	if from < a.Numbered {
-		return c.sendWrites(now, buf, from)
+		return c.sendWrites(now, buf, from), repeat
 	}
 	if (a.Session == 0 || v.confirming) && (repeat || !asked) {
 		v.retrying = false
 		v.bare.sent(now)
-		return c.submit(now, buf, 0, 0)
+		return c.submit(now, buf, 0, 0), false
 	}
-	return buf
+	return buf, false
+}
+
+// hedge sends the writes that have just been repeated to one more edge, if the router names one.
+// They count as copies like any others, so the word of one edge never proves that a write has not run.
+func (c *Core) hedge(now time.Duration, e *Effects) {
+	if path, ok := c.route.Hedge(); ok {
+		c.visit.alibi.blind = true
+		frames := c.sendWrites(now, e.Frames, 0)
+		e.Sends[4], e.Frames = Send{path, frames[len(e.Frames):]}, frames
+	}
 }
 
 func (c *Core) number(now time.Duration) {

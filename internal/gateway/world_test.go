@@ -27,6 +27,7 @@ type world struct {
 	edges      []fakeEdge
 	leases     bool          // devices never yield
 	transient  bool          // devices return their vouchers
+	priority   bool          // of every device's credential
 	tickets    bool          // devices ask for tickets, and use datagrams
 	commitTime time.Duration // that every answer takes
 	submits    int           // that reached the cluster
@@ -172,7 +173,7 @@ func (d *device) giveStanding() {
 func (d *device) reboot() {
 	state, err := DecodeState(d.saved)
 	if err == nil {
-		d.core, err = New(Config{Window: d.window, Random: d.random.Uint64, Edges: len(d.edges), Datagrams: d.tickets, Memory: d.memory, Lease: d.leases, Transient: d.transient}, state, d.stored)
+		d.core, err = New(Config{Window: d.window, Random: d.random.Uint64, Edges: len(d.edges), Datagrams: d.tickets, Memory: d.memory, Lease: d.leases, Transient: d.transient, Priority: d.priority}, state, d.stored)
 	}
 	if err != nil {
 		d.t.Fatal(err)

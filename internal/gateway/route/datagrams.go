@@ -64,6 +64,7 @@ type datagrams struct {
 	shrunk     uint8         // taken from windowSteps
 	refused    uint8         // steps; see leastRefusedWait
 	confirming bool          // Confirm awaits its pong
+	hedge      int           // the edge that got a copy of the last repeat, or none
 
 	blocked bool // not known to work, so a stream is kept and preferred
 	probes  uint8
@@ -215,6 +216,16 @@ func (r *Router) triesSecondEdgeBriefly() bool {
 	return r.datagrams.misses == 1 && p.backoff == 1 && p.strain == 0 && p.measured && p.mean < quickTrip && len(r.edges.order) > 2
 }
 
+// Hedge returns a third edge for a copy of the repeat that has just gone to the second, if the two may have been lost with the first's site.
+// The gateway stays with the one that replies first. The cluster may log both copies, so this is for priority credentials, which are few.
+func (r *Router) Hedge() (Path, bool) {
+	if !r.path.Datagram || !r.triesSecondEdgeBriefly() {
+		return Path{}, false
+	}
+	r.datagrams.hedge = r.edges.best(1, func(edge int) bool { return edge == r.edges.home })
+	return Path{Edge: r.datagrams.hedge, Datagram: true}, true
+}
+
 func (r *Router) datagramOverdue(now time.Duration) {
 	d := &r.datagrams
 	switch {
@@ -233,8 +244,11 @@ func (r *Router) datagramOverdue(now time.Duration) {
 	default:
 		return
 	}
+	if d.hedge != none {
+		r.edges.failed(d.hedge)
+	}
 	r.edges.failed(r.edges.home)
-	d.triedAt, d.held, d.better = now, false, none
+	d.triedAt, d.held, d.better, d.hedge = now, false, none, none
 	if r.datagramsFailing() && r.stream.up() {
 		r.streamGained(now) // it is left from earlier, so no greeting will come
 	}
@@ -320,6 +334,6 @@ func (r *Router) heardDatagram(now time.Duration, edge int, reply Reply, sentAt 
 		}
 	}
 	r.weighLoss(now, reply)
-	r.edges.home = edge
+	r.edges.home, d.hedge = edge, none
 	d.waiting, d.held, d.misses, d.blocked, d.confirming, d.hinted = false, reply == Held, 0, false, false, false
 }

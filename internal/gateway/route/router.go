@@ -67,7 +67,7 @@ type Router struct {
 // tickets that datagrams need.
 func (r *Router) Init(edges int, tickets bool, m Memory, random func() uint64) {
 	*r = Router{random: random, edges: newEdges(edges, m.Edge-1, random), path: Path{Edge: none}, stallAt: Never}
-	r.stream.edge, r.datagrams = none, datagrams{enabled: tickets, blocked: m.Blocked, ticketAt: -leastRenewal, idleSince: Never, scout: none, better: none}
+	r.stream.edge, r.datagrams = none, datagrams{enabled: tickets, blocked: m.Blocked, ticketAt: -leastRenewal, idleSince: Never, hedge: none, scout: none, better: none}
 	if m.Trip > 0 {
 		r.pace.guess(m.Trip)
 	}

@@ -71,7 +71,7 @@ func (d *device) boot() {
 	d.undo, d.asksAfter, d.outbox = nil, nil, slices.Clone(d.outbox)
 	d.startClocks()
 	var err error
-	d.core, err = gateway.New(gateway.Config{Window: d.window, Lease: d.leases, Random: w.rand.Uint64, Edges: len(w.edges), Memory: d.memory, Datagrams: w.plan.ClockRate > 0}, d.saved, d.restoreDeadlines())
+	d.core, err = gateway.New(gateway.Config{Window: d.window, Lease: d.leases, Priority: d.cred.priority, Random: w.rand.Uint64, Edges: len(w.edges), Memory: d.memory, Datagrams: w.plan.ClockRate > 0}, d.saved, d.restoreDeadlines())
 	if err != nil {
 		w.failf("device %d cannot start from its outbox: %v", d.id, err)
 	}

@@ -69,7 +69,7 @@ func (d *device) powerOn(ranBefore bool) {
 		}
 	}
 	core, err := gateway.Wake(gateway.Config{
-		Window: d.window(), Lease: d.group.Lease, Random: w.rand.Uint64, Edges: len(w.edges), Datagrams: !d.group.TLSOnly,
+		Window: d.window(), Lease: d.group.Lease, Priority: d.group.Command, Random: w.rand.Uint64, Edges: len(w.edges), Datagrams: !d.group.TLSOnly,
 	}, clusterID, saved)
 	if err != nil {
 		w.failf("a gateway cannot start: %w", err)

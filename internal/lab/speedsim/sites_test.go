@@ -18,7 +18,7 @@ func TestCommandsWaitForLittleMoreThanTheElectionWhenASiteIsLost(t *testing.T) {
 	if len(r.Changes) != 4 || len(r.Takeovers) == 0 || commands.Usual < 2*siteDelay {
 		t.Fatalf("two replicas and two edges of a far site were not lost:\n%s", printed(r))
 	}
-	if worst, _ := r.Worst(commands); worst > 250*ms {
+	if worst, _ := r.Worst(commands); worst > 200*ms {
 		t.Errorf("commands had a p99 of %v:\n%s", worst, printed(r))
 	}
 }

@@ -84,7 +84,7 @@ func (l *light) become(x *exchange, id scenario.ID, over *link.Link, f flash, us
 	g := &x.shard.s.Groups[id.Group()]
 	l.x, l.id, l.link, l.flash, l.user = x, id, over, f, user
 	l.config = core.Config{
-		Window: min(g.Depth, wire.MaxWindow), Lease: g.Lease, Random: x.random, Edges: len(x.shard.edges), Datagrams: true,
+		Window: min(g.Depth, wire.MaxWindow), Lease: g.Lease, Priority: g.Command, Random: x.random, Edges: len(x.shard.edges), Datagrams: true,
 	}
 	if l.onAlarm == nil {
 		l.onDatagram, l.onAlarm = l.receiveDatagram, l.ring

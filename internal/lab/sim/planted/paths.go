@@ -14,6 +14,8 @@ var pathBugs = []bug{
 }
 
 var pathUnitBugs = map[bug][]string{
+	{"paths: the copy for a third edge is not counted", "internal/gateway/send.go", "frames := c.sendWrites(now, e.Frames, 0)", "frames := c.submit(now, e.Frames, 0, c.state.Numbered)"}: unitTest(
+		"gateway", "TestAWriteIsNotWithdrawnWhileTheCopyAtTheThirdEdgeMayRun"),
 	{"paths: an edge sends clients away though none is sound", edgePaths, " && s.rival.soundSince(s.to[s.primary].failedAt)", ""}: unitTest(
 		"edge/uplink", "TestALatePathSendsClientsAwayOnlyWhileAnotherEdgeIsSound"),
 	{"paths: a full link counts as a fault", edgePaths, "s.to[i].link.carried += len(b.frame)", "s.to[i].link.carried = 0"}: unitTest(
