@@ -159,7 +159,7 @@ A window goes to one edge. A **miss** is a timeout in which that edge said nothi
 
 | when | a client should |
 |---|---|
-| Nothing has come back for the mean round trip and a margin | Count a miss, and send the window to another edge. The margin is 4 deviations, but at most the mean, and at most half of it or 1 s; and at least a quarter of the mean and 80 ms. After a *long pause*, of over one to two minutes, it is at least 150 ms until the next answer. If the mean is under 40 ms and there is a third edge, the second timeout is no longer than the first, and later ones are as usual. |
+| Nothing has come back for the mean round trip and a margin | Count a miss, and send the window to another edge. The margin is 4 deviations, but at most the mean, and at most half of it or 1 s; and at least a quarter of the mean and 80 ms. After a *long pause*, of over one to two minutes, it is at least 150 ms until the next answer. If the mean is under 40 ms and there is a third edge, the second timeout is no longer than the first, and later ones are as usual. A priority credential's first repeat then goes to the third edge as well. |
 | `Held` has come | Stay, and repeat after 750 ms, or two timeouts if that is longer, growing to 5 s at most. If the window before was held too, first wait half as long again as that took, up to 5 s. Leave the answer's time out of the estimate. |
 | `CutOff` has come | Move at the timeout, but do not count towards a dial. |
 | A miss | Cut the window from 16 full datagrams to 2, and then to 1. Each answer without a miss widens it: 2, 3, 16. At one, new writes wait for an answer and then share a datagram. |
