@@ -242,7 +242,7 @@ And a *committed* fork was refused if no other node ran. That one is now written
 | A salvage that must cross a hole in a parent's log also settles its split. | A salvage that fails because the floor may not rise. |
 | A salvage keeps a fork that its survivor does not know to be committed only if the cluster's map has that split at that commit number. | Gateways given to a group that never began; two groups that disagree on where their logs part. |
 | An MQTT session never expires in the group that does not own it. | The deletion of positions that its client still uses. |
-| Pruning does not raise the receipts' [horizon](../docs/internals/glossary.md#writing). In a root it spares the names that end in `@group-G`, and all that was last used before format 5. | Unknown outcomes for the group's own gateways. |
+| Pruning does not raise the receipts' [horizon](../docs/internals/sessions.md#receipts). In a root it spares the names that end in `@group-G`, and all that was last used before format 5. | Unknown outcomes for the group's own gateways. |
 | A group refuses a map that differs from its own on whether a split moved all. | An older operator's program, which drops that flag, giving half of the gateways to two groups. |
 | A group that hears of a split which its log lacks logs it, and gives those gateways up. | A parent that has gone back in time taking them back. |
 
