@@ -1,5 +1,27 @@
 # Promises and checks that became weaker
 
+## The shorter guarantees of 0.7.0
+
+A model that wrote neither version read `guarantees.md` at `78469861` against the shorter page, sentence by sentence. It made the repairs below, and nobody else has reviewed those.
+P1 to P10 are word for word the same. No promise was dropped, and each of the 20 rows of the old table of conditions is still there, as a list item.
+
+| change | verdict |
+|---|---|
+| P10 exempted the log's "largest holders", and then only those that "fill most of the log". The linked page had lost the threshold. | **Stronger than the code.** At 80% of the budget a credential is refused for a quarter of the room that is left (`budget/holders.go`), which is far from most. The old words and the threshold are back. |
+| "An unanswered write that can have reached the old cluster is unknown" lost "around a salvage". | **Weaker,** to anybody who missed the heading. Restored. |
+| An edge serves a revoked name until it "reaches one of them". | The same promise, but "them" could mean edges. Reworded. |
+| A deadline's write could be "any time late". A lost name's condition read as a statement that disks "may be lost". | The same promises, hard to restate. Reworded. |
+| The reason why an edge serves that name (it looks like an outage in which nothing was revoked) is gone. | No change of the promise. The sentence before the lists gives that reason for all of them. |
+
+The same reading of the other pages found these statements false or too strong, and mended them:
+
+- "An accepted will is always stored." A goodbye drops it. Only the limits do not.
+- An edge closes an MQTT CONNECT whenever "the disk is full". It does so only if there is no room for that CONNECT.
+- "`PublishAsync` returns at once." It waits while its queue is full.
+- No trial of another primary is made "if the backups have the same bottleneck". Most such trials are only put off, for 20 s.
+- A full disk's last three thresholds were given for any reserve. They count only the file system's.
+- "Every version" applies an older log as its writer did. That is tested only of the newest.
+
 ## The last changes of 0.7.0
 
 This review is by a model that wrote none of the changes from `4cdfc409` to `49ee1225`. It wrote the three repairs in bold, and nobody else has reviewed those.
