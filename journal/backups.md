@@ -239,3 +239,7 @@ Only the certificates of step 3 carry the statement that the parent is replaced.
     go test ./internal/backup -seeds 200
 
 They fail the store at every call in turn: without effect, with effect at once or later, by refusing, and by making it vanish. They pause each of two writers at every call. They check the whole backup after every change to it. The seeded test adds splits, resizes and salvages, and restores every time that is offered. The tests of S3 need SeaweedFS's `weed` on the `PATH`.
+
+### Replaying by volumes
+
+`consume --from` uses volumes to skip the entries that lack its prefix, up to the newest base. It reads every piece of a stretch whose volume is missing or damaged, as after a restart of the backup.

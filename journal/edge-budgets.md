@@ -68,3 +68,22 @@ A request that is pushed out has not run. Its client gets the error `busy`, or 5
 So does an HTTPS body of which nothing comes for 2 min.
 
 While a binary frame is arriving, the edge sends a pong each second, with the token 2^63-1. The client's own pings would queue behind the frame.
+
+### Throttling
+
+A credential pays for each request in time, and gets the price back when the request is useful. It is throttled
+while it owes more than 20 s. So only waste is limited: a publisher whose writes apply has no speed limit.
+
+| debt | what | price | steady rate if useless |
+|---|---|---|---|
+| requests | a submit, close, position or request about a fleet command | 20 ms | 50/s, after a burst of 1,000 |
+| | a ping, read, dropped retry or refused HTTPS call, or a request that met a full edge, table or disk | 2 ms | 500/s |
+| | a malformed or forbidden frame | 1 s | |
+| | a write that applies, a new part of a fleet command, or a cancellation that ends one | **-80 ms** | |
+| | a position or read that succeeds | refunded | |
+| joins | a registration with a new nonce | 100 ms, refunded at its first write | 10/s |
+| | a gateway's binary or MQTT connection | 200 ms, with MQTT refunded at its first write | 5/s |
+| | a registration refused for the credential's own session | 500 ms | 2/s |
+
+Over the first debt, requests get `retry_later` and the edge reads that connection slowly. Over the second,
+only new registrations do, so a clone does not slow the session that is live. Each edge keeps its own accounts.

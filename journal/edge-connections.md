@@ -80,3 +80,8 @@ A labelled hello that is not in the first line is turned away after 1 s, and its
 
 An edge whose datagram sockets have overflowed in the last 2 s turns away, before any cryptography, a hello that says it comes only because datagrams go unanswered.
 The edge is itself the likely cause of that silence. Only Linux reports such drops.
+
+### Refused connections
+
+A connection counts against its credential from the end of its handshake. One that is refused (revoked, or of the wrong role)
+is told why, and closed within 1 s, or 5 s over HTTPS.

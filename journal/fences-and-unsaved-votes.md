@@ -83,3 +83,15 @@ A replica that an operator leaves out saves nothing either, so the same two mist
 | `EXCUSE_UNSAVED` | 5.5 million |
 
 The model fences only one replica, and only with three in all. It leaves out checkpoints, deadlines and forks beside fences.
+
+## The rules as built
+
+### Unsaved votes
+
+A replica with [provisional damage](../docs/internals/storage.md#read-errors) may not write to its disk until its peers hold the whole log, and they may need a primary for that. So it votes in a cold start without syncing the view, unless a fence may stand.
+
+- The vote counts as that of a damaged disk. A cold start takes fewer than a quorum of those, so a quorum has synced the view and has every committed entry.
+- The replica does not stand, and asks of a candidate only the entries that it knows to be committed.
+- It acknowledges nothing until it has synced the view.
+
+A disk that is only slow never votes so. It may alone have a write, if two others have come back old, and the other four would look as they do when nothing is wrong. So a cold start waits for it, unless an operator [leaves it out](../docs/reference/commands.md#start).

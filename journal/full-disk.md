@@ -145,3 +145,8 @@ Otherwise it goes on, even past its budget, since remedies must be committed too
 
 A backup whose budget is smaller than the others' says so in its heartbeats. When it is full, the primary releases what has been read, and copies as many unread records as that budget allows.
 The backup cannot learn of a release from entries that it does not take. So when the primary's floor rises, it fetches a checkpoint, trims by that state's floor, and then catches up.
+
+### Releasing for a backup
+
+Records that every named consumer has read stay readable until they take a quarter of the budget, or a replica is short of space. Even then, those that are younger than `retention --keep-at-least` stay.
+For a [following backup](../docs/internals/backups.md) that is behind, the cluster keeps read records in up to five eighths of the room that checkpoints leave.

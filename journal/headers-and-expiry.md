@@ -95,3 +95,5 @@ So a gateway's answer with a command that may still be valid waits for the next 
 If that round trip took over 20 ms, and adding it is all that makes a command expire, the edge waits for one more barrier. After 2 s the gateway is told to retry. All the readers of an edge share each barrier.
 
 Each record carries the time that it has left, counted from when its reader sent the `Fetch`. The door, and then the client, each subtract the time on their own timer before they hand it on: see `wire.Record.Age`.
+
+An edge's copy of the cluster's clock is slightly behind, so it cannot show that a command is still valid. Before an edge hands over a command with an [expiry](../docs/reference/expiry.md), it therefore asks the primary for the time, and adds the whole round trip. `reads/expiry.go` does that for every protocol.

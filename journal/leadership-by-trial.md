@@ -133,3 +133,8 @@ Each replica times its beats' round trips to every peer. A path's queue is the m
 A backup has paths that avoid the primary, so a full link at the primary does not raise its figure. The primary gives way when its queue is over 5 ms, and several times that of a backup. An edge's slow link is on none of these paths, and a busy machine lengthens all of them.
 
 A primary sends more than a backup, so on equal links each would seem the worst in turn. It therefore stays if another primary's link has been full at about its rate in the last five minutes.
+
+### Naming a shortage
+
+When writes have queued for a second, `status` says that the cluster is short of capacity. It names the stage at which most of the primary's pipeline stands: the primary's processor, the quorum's disks,
+or the network to the backups. If that pipeline has no queue, it names the edges. If a replica has entered eight views in 15 s, it names elections instead, since no primary has lasted long enough to tell.

@@ -85,3 +85,22 @@ Entries that would close a hole are refused unless they link to the entry after 
 A salvage has no peer to fill a hole. It uses the entries below the hole if their numbers fit this log, and either they end in the view of the entry after the hole or their own headers show them to be committed.
 
 It copies their unread records to the end of the log, and writes a checkpoint whose floor is past the hole. So the successor's log is one chain.
+
+### Opening a folder
+
+| A bad entry at or before the checkpoint | A hole of that entry and any [short frames](../docs/internals/storage.md#short-frames) that depend on it, filled from a peer. |
+| A bad entry after the checkpoint, known to have been synced | **Damage.** The log ends before it. |
+| Entries before the checkpoint that do not lead up to it | A hole, filled from a peer. |
+| Two different entries for one op after the checkpoint | **Damage.** |
+| The newest segment, or a received checkpoint, is missing | **Damage.** |
+| A bad checkpoint | **Damage.** The one before it is used, or none, and the log ends at its first hole after that. |
+| One bad meta copy | Rewritten from the other. |
+| Both meta copies bad | **Damage.** |
+
+A damaged replica records that it is not whole before it changes anything else, and stays so until it has
+rejoined. Entries after the break stay in the files until the replica next writes to its log, so a cluster
+that stops for lack of whole disks has destroyed none of them.
+
+An entry is known to have been synced if a later frame says so, or the meta record does: it is brought up
+to date whenever it is saved, at every open and orderly stop, and after the first append to each segment. That leaves one case. Damage that takes only the end of
+the newest segment looks like a torn write, and the disk then counts as an old one.

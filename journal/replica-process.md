@@ -57,3 +57,20 @@ That let consumers grow a pinned log as fast as it could sync. A hard ceiling do
 free nothing stops a consumer that waits for each commit before the one that would, and an HTTPS consumer needs a logged
 entry even to read. So past the budget they are paced instead, to 16 KiB a second, which is at most 1.3 GiB a day. The price
 is that a consumer which waits for each commit makes four a second until the log is back within its budget.
+
+## The rules as built
+
+### Connections
+
+| listener | takes | carries |
+|---|---|---|
+| peer | replicas | Nine connections from each peer: one for heartbeats and votes, four for new log entries, and four for catching up and checkpoints. |
+| link | edges | Batches, their copies and answers, grants, the replica's state every 20 ms (100 ms without news), revocations, and the edge's ping every 250 ms; either end closes after 2 s without a byte. Reads use links of their own. |
+| admin | operators | JSON over HTTPS. |
+| metrics | anyone who can reach it; loopback by default | Metrics, health, readiness and profiles. |
+
+On Linux, peer and link connections use Reno, because BBR is slow after a quiet spell, and Reno is the one other choice that needs no privilege.
+
+A certificate of another cluster or role is refused, and a revocation also closes its live connections. A closed
+heartbeat connection counts as that peer's death at once. A connection to a peer that is silent for 1.5 s is
+replaced, and dialling is repeated at least every 200 ms.

@@ -70,3 +70,20 @@ So its node applied all that was written during the copy, after the blocklist ha
 Only the replicas. `cluster.toml` lists the lineups on both sides of a group's latest resize, and each command asks them. If they are gone, it asks the edges where to look.
 An edge keeps what it has heard in `lineup-G.json`. A new lineup's primary also tells each edge where it is, through the edge's binary port, so one that was down throughout needs no old replica.
 So does a primary that has moved. It calls the edges in the directory and in its folder's `edges.txt`, with the ALPN `harrowgate-announce/1`, and sends its lineup and every replica's move.
+
+### Further rules of a fork
+
+| Only the runs that the fork names are members, and only once they have synced it. Other runs rejoin, or all start cold. | A restarted replica voting without what it had acknowledged. |
+| Only the folders that it names are whole. Damage gives a folder a new id. | An empty disk counting in a cold start because it has copied the old log again. |
+| A named folder is whole even if it missed the fork, once a peer has had a primary. A replica without the fork never stands. | A good disk counting as a lost one after the old replicas have gone. |
+| A follower overwrites a folder whose meta files give read errors only after the old primary has proved, by a barrier, that there has been no fork. | Replacing a log that the new lineup counts on by a copy of the old one. |
+| The old replicas retire only after the new lineup has committed an entry. | The fork being on no majority that still runs. |
+| `retired.json` lies beside the data folder. | An emptied disk helping old ones to start again without the fork. |
+
+Ticket keys reach it from the edges.
+Its primary revokes the other lineups under a name of their own, so that other groups stop trusting their signatures.
+
+### What the model leaves out
+
+It takes the fork as committed, and leaves out the old lineup, checkpoints and deadlines.
+The [simulator](../docs/internals/simulator.md) runs both lineups and the edges: `go run ./cmd/harrowgate-sim -focus resize`.

@@ -58,3 +58,24 @@ admission before it may vote, and that entry tells it the rest.
 - A member that could stand waited its turn behind replicas that had yet to rejoin, once a cold start was possible too. Two members with older logs then always came first, and each waited out its
   whole deadline for votes that could not be cast. Seed 73022737 at `3cbdfa0` reached view 55 in two minutes with no primary. Members now take turns among members, and await only members' votes (`7a31b2b`).
   That commit alone mends the seed. Neither rule decides which votes count.
+
+## The rules as built
+
+### Serving entries before rejoining
+
+Before it has rejoined, the run still sends entries to a lagging backup, once its own log is **proved**: it holds an entry that the present primary made, and has no hole before it.
+The hash chain then shows that all it has committed, its checkpoint included, is in that primary's log. Without this rule writes could stop, since the roster entry that admits the run may need that backup's acknowledgement.
+
+### Cold votes and new disks
+
+The invitation names every boot id, so every vote is fresh, and the opening entry admits all
+five. With three empty or damaged disks the cluster waits, and `status` says so. Only `init` makes a disk
+that is empty and whole, so empty folders never start a cluster. Such a disk stops counting as whole when it hears of a view that opened without it,
+since it may have been installed again in the place of one that held entries.
+
+### Copies and snapshots of a running replica
+
+Both ends of a connection between replicas name their process. A replica takes messages only from the process that answers at its peer's address, so a second copy of that peer is shut out.
+
+A machine that is put back to a snapshot with its memory resumes a run that is still a member. So beats and votes name the furthest entry that their run has acknowledged.
+A peer takes none that is behind a beat which it has heard, and reminds the sender of that beat. A run that never sent it counts its disk as damaged, and rejoins under a new boot id.

@@ -57,3 +57,18 @@ The skip is part of the entry that opens the view. A separate entry would need a
 - Snapshots from before format 3. They skip nothing.
 - A clock at the restore that is slow by most of the snapshot's age, and yet ahead of the log.
 - A write whose `since` and session are older than the snapshot, and which ran only in the lost history. Its repeat runs, once, in the history that remains.
+
+## The rules as built
+
+### Two histories
+
+| rule | what it prevents |
+|---|---|
+| The opening entry of a cold start [skips commit numbers](../docs/reference/reading.md#after-a-restore-or-a-salvage). | A number that means two records. |
+| Its view is no lower than the date in milliseconds. | An abandoned log that looks newer, and wins the next cold start. |
+| A replica trims only by the floor of its own synced state, or of a checkpoint that has proved to be of this history. | Deleting records that only another history, or a replica that is further on, has released. |
+| A replica stops, and leaves its folder as it is, if the primary's log or a peer's checkpoint contradicts an entry that is committed here. | Overwriting the only copy of acknowledged writes. |
+| After a cold start a replica saves what it cuts from its log. | The same, for entries that it did not know to be committed. |
+| Entries that fill a hole must [link to those after it](../docs/internals/storage.md#one-hash-chain). A member fetches only from members, and from replicas whose logs link to its view and have no hole. | A log made of both histories. |
+
+If the clocks of the abandoned history were ahead, its log can still win a cold start. The other replicas then stop, and keep their folders.

@@ -255,3 +255,8 @@ The datagram door keeps its state for each group in a *desk*, and gains one for 
 Pruned elements stay in their tables' free lists until a restart, and new gateways use them. So a split frees little memory at first: [the journal](splitting.md#ten-million-gateways) has the figures.
 
 `split.pml` checks the first five rules with Spin, and takes each group's log as one committed sequence. The [simulator](../docs/internals/simulator.md) runs the real code: `go run ./cmd/harrowgate-sim -focus split`.
+
+### Who has the map
+
+The map only grows, so of two maps the longer is the later. Each group's log has every split of that group, and learns of the other splits [from the other groups](../docs/reference/directory.md#with-several-groups).
+Edges keep what they have heard in `splits.json`. Operators' commands get the map from the replicas. If a parent is down, they ask the edges and the planned child.
