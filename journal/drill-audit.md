@@ -115,3 +115,31 @@ The drill had two faults that give that report. The witness of a replica that wa
 minutes after the others, though the docs said "soon". A merge before then printed exactly the message that we had seen, as leaving out that record confirmed. And a witness gave up
 after 20 s without a record, even while its replica was catching up. We think that the first was the cause. A merge now says which record is missing or why it is short, and a witness waits
 while its replica makes progress.
+
+## The rules as built
+
+### Violations
+
+| violation | meaning |
+|---|---|
+| acknowledged write lost | The write has no record. |
+| write took effect twice | It has two records, in any sessions. |
+| rejected write took effect | The gateway was told that it did not run. |
+| writes out of order | A gateway's write ran after a later one of its own. |
+| replies to one write differ | Lost and repeated replies count too. |
+| reply differs from the record | In commit number, offset, session or request number. |
+| record damaged, record that nobody wrote | Its topic, credential or bytes are not the scenario's. |
+| records misnumbered | Commit numbers, offsets or request numbers are out of sequence. |
+| credential used two sessions at once | An older session wrote after a newer one. |
+| gateway wrote in two groups | A credential has records in two replication groups. |
+| replicas disagree | In their records, or in their state digests at one commit number. |
+| session table over its cap | In any of a replica's ten samples a second. |
+| active session evicted | A session ended within a lease of a request that ran, although its gateway had not closed it, registered again or been cloned. |
+| consumer saw the wrong records | Too few, too many, other bytes or another order. |
+| command's fate differs from what its gateway saw | A [fate](../docs/reference/fleet-commands.md#fates), or a cancellation's list, is untrue of some recipient. |
+| process ended by itself | A replica or edge of the drill's own cluster crashed. |
+| run could not be checked in full | A part's file is missing, a shard skipped writes, or a reader did not reach the end of the log. |
+
+### When replicas are read
+
+It reads every record from each replica during the run, and reads a replica that was away again at the end. At 50,000 writes/s or more, on the drill's own cluster and with no fault but `cap`, all replicas but one are read afterwards if their logs fit on the disk. `peak` needs 57 GB in `$TMPDIR` for that.

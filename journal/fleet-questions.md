@@ -63,3 +63,10 @@ The first test across a split found that such a call was taken for a reader with
 
 For the same reason the ledger cannot say whether a consumer has an unread record. The metric takes a pass too, 51 to 69 ms for ten million topics and a consumer that has read them all.
 Log time stands still without entries, so the time since the last entry is added. Otherwise a stuck consumer's lag would stop growing when the disk filled.
+
+## The rules as built
+
+### Remembered tags
+
+It has 63 bits for the gaps and runs below that.
+A gap or run of one tag takes one bit, and a longer one takes 7 plus the binary logarithm of its length. That is about three missing batches, or the last three tags if they are times in microseconds.

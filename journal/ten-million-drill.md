@@ -85,3 +85,13 @@ No run lost, doubled or reordered a write. The scenarios' drain was cut to 20 s,
 
 Runs 6 and 7 show that the drill and its audit hold ten million gateways and 32,000,000 writes. They say nothing of what thirty machines would do.
 Replicas that remembered 9.4 million gateways peaked at 2.3 GiB each, with 1,024 topics.
+
+## The rules as built
+
+### A warm gateway's states
+
+During the run, a gateway is in one of three states. Every event and every check applies to all three.
+
+- **Asleep,** while it has no unfinished write, session or connection. It takes 144 bytes.
+- **Awake.** It takes about 13 kB, and runs the Go client's core on one of 32 shared UDP sockets.
+- **Whole,** as without `--warm`. That is at most one gateway in 17, and 256 of a scenario's group. Holders, groups with `transport = "tls"`, and gateways with a clone or a duplicate registration are always whole.

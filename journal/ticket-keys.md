@@ -53,3 +53,12 @@ The nonce's last byte marks a priority credential, so that Linux can give its da
 | is stored | by each replica of every group, in `tickets.locked` beside its data folder. Edges lock that copy with a key made from their `ticket_key`, which replicas lack. It is never in the log or a checkpoint. |
 | is dropped | five days after its day began, when its tickets end |
 | is replaced | with all the others, when a certificate of any edge is revoked, unless `remove-edge` does it without `--stolen`. An edge takes that from more than half of the serving replicas in its reach, so one replica cannot prevent it. |
+
+## The rules as built
+
+### Seeds
+
+- Group 0's primary draws a seed a day ahead. The seed is dropped five days after its day began.
+- Every replica stores the seeds in `tickets.locked`, beside its data folder, encrypted by the edges. So tickets [outlast a power cut](first-contacts.md#tickets-through-a-power-cut) to every node. Seeds are never in the log or a checkpoint.
+- Revoking any edge's certificate replaces all seeds, unless `remove-edge` does it without `--stolen`. No single replica can prevent that. After new seeds or a new `ticket_key`, each gateway gets the hint and makes one handshake.
+- A seed from format 4 is itself the key. Its tickets last for five days after the upgrade, or until a replica of group 0 is replaced.

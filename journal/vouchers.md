@@ -125,3 +125,11 @@ No client can do with less. In each row below it hears the same in both runs, an
 | It went to an old edge, or was repeated after a silence, and the old cluster had stopped. | The old cluster was only cut off from the operator, and its answer was lost. |
 | It was sent just after the new cluster's start, and the answer came slowly. | It was sent just before, and the network delivered it to both clusters. |
 | It was sent in the outage, after the moment at which an operator saw the old cluster stop. | It was sent before that moment and its answer was lost. The gateway's machine was then paused, with its clocks. |
+
+## The rules as built
+
+### In the cluster
+
+A voucher records a session number, `last`. No later session of its writer has both ended and run a write. So a stale registration whose `since` is at least `last` never ran. A voucher never admits a registration.
+
+After a salvage, a `since` may be above the whole log, and a late copy of its registration could be admitted once the log has passed it. So the cluster **bars** that nonce for its term, and only then answers with `refused for`. A bar takes one voucher's room. Without room, the writes are unknown.
