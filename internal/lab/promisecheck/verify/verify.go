@@ -1,4 +1,4 @@
-// Package verify checks a record against the promises that docs/internals/promises.md lists.
+// Package verify checks a record against the promises that promisecheck/README.md lists.
 package verify
 
 import (
