@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -50,7 +49,7 @@ type listener struct {
 	tls          *tls.Config
 	consumer     *client.Consumer
 	heard        record.Sequence
-	current      atomic.Bool // its last batch had caught up
+	progress
 }
 
 // follows returns the prefixes that a gateway has the right to follow.
@@ -158,6 +157,8 @@ func (a *audience) start(ctx context.Context) error {
 		l := a.listeners[i]
 		spec := &s.Listeners[l.table]
 		config := client.ConsumerConfig{Prefix: s.Groups[spec.Source].ListenerPrefix(l.index), Name: fmt.Sprintf("%s%s/%d", scenario.Root, spec.Name, l.index), After: after}
+		l.prefix = config.Prefix
+		l.through.Store(after)
 		if l.consumer, err = a.connect(l.tls, spec.Gateways >= 0, config); err == nil {
 			a.running.Go(func() { a.listen(ctx, l, spec) })
 		}
@@ -202,6 +203,7 @@ func (a *audience) listen(ctx context.Context, l *listener, spec *scenario.Liste
 		}
 		a.mu.Unlock()
 		l.current.Store(batch.CaughtUp)
+		l.through.Store(batch.Through)
 		if len(batch.Records) > 0 && now()-committed >= commitEvery {
 			committed, err = now(), l.consumer.Commit(ctx, batch.Through)
 		}
@@ -217,6 +219,27 @@ func (a *audience) listen(ctx context.Context, l *listener, spec *scenario.Liste
 	}
 }
 
+// awaitListeners returns once each listener has passed the last record that the log has for it.
+func (a *audience) awaitListeners(ctx context.Context) error {
+	s, byTable := a.shard.s, map[int][]*progress{}
+	for _, l := range a.listeners {
+		byTable[l.table] = append(byTable[l.table], &l.progress)
+	}
+	for table, all := range byTable {
+		stem := s.Groups[s.Listeners[table].Source].Prefix()
+		scout, err := a.connect(a.scout, false, client.ConsumerConfig{Prefix: stem, After: leastThrough(all), SkipReleased: true})
+		if err != nil {
+			return err
+		}
+		err = awaitLastRecords(ctx, stem, scout.Next, all)
+		_ = scout.Close()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // finish lets the listeners reach the end of the log, calls stop, and deletes their positions.
 func (a *audience) finish(ctx context.Context, stop func()) []record.Listeners {
 	until := ^uint64(0)
@@ -225,15 +248,11 @@ func (a *audience) finish(ctx context.Context, stop func()) []record.Listeners {
 		asking, cancel := context.WithTimeout(ctx, tidyTime)
 		until, _ = a.positionAt(asking, time.Now().Add(time.Hour)) // 0 leaves the audit unfinished
 		cancel()
-		_ = link.Sleep(ctx, time.Second)
-	}
-	deadline := max(a.shard.now()+tidyTime, scenario.Seconds(a.shard.s.Duration+a.shard.s.Drain))
-	for _, l := range a.listeners {
-		for !l.current.Load() && until != 0 {
-			if link.Sleep(ctx, 20*time.Millisecond) != nil || a.shard.now() > deadline {
-				until = 0
-			}
+		waiting, cancel := context.WithTimeout(ctx, max(2*tidyTime, scenario.Seconds(a.shard.s.Duration+a.shard.s.Drain)-a.shard.now()))
+		if a.awaitListeners(waiting) != nil {
+			until = 0
 		}
+		cancel()
 	}
 	stop()
 	a.running.Wait()
