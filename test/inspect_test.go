@@ -72,3 +72,13 @@ func TestInspectDoesNotClearAMistypedName(t *testing.T) {
 	}
 	c.command(argv("credential inspect gw7"), "no credential is known to have this name")
 }
+
+func TestInspectClaimsNothingOfACertificateThatItsFolderDidNotIssue(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3})
+	c.issueByCommand("unused --role gateway --topics meters/")
+	c.gateway("writer").register(1)
+	support := c.anotherOperator("support")
+	for _, name := range []string{"unused", "writer"} {
+		support.command(argv("credential inspect "+name), "this folder has no record of its certificate")
+	}
+}

@@ -102,9 +102,14 @@ Without a quorum, only what no later entry can change is given as an answer.`,
 			return err
 		}
 		certificates := expiryFindings(register.Grants[in.Name], newest)
-		if held != nil {
+		switch {
+		case held != nil:
 			certificates = certificateFindings(ctx, op, in.Name, held, newest)
-		} else if in.Current && !revoking.IsRecorded(op.Cluster, in.Name, register) && !newest.HasRegistered() && in.TagAt == 0 {
+		case revoking.IsRecorded(op.Cluster, in.Name, register):
+		case !register.Complete:
+			certificates = []string{"this folder has no record of its certificate, so it cannot tell whether that exists or has expired. " +
+				"Give it with --file, or use the folder that issued it"}
+		case in.Current && !newest.HasRegistered() && in.TagAt == 0:
 			certificates = []string{"no credential is known to have this name, which is matched exactly, case included"}
 		}
 		in.Findings = cli.OrEmpty(slices.Concat(certificates, in.stateFindings(newest, held)))
