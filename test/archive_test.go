@@ -241,6 +241,23 @@ func TestDamageToTheArchiveStopsItsReadersUntilTheObjectIsPutBack(t *testing.T) 
 	a.expectReadingsOf("meters/ --name billing", a.readings)
 }
 
+func TestNoRecordIsGivenUpWithALostIndexOfTheArchive(t *testing.T) {
+	a := startArchiving(t, t.TempDir)
+	a.outgrowDisks()
+	list, _, err := a.Admin.Volumes(a.ctx())
+	a.must(err)
+	pages, _ := catalog.ParsePiece(list.Proved()[len(list.Proved())/2].Head.Name)
+	pages.Prefix = catalog.PagesPrefix
+	lost := pages.Numbered(0).Name()
+	a.must(os.Remove(filepath.Join(a.to, lost)))
+	for _, r := range a.Replicas { // which may have it in their caches
+		a.must(r.Kill(), r.Start())
+	}
+	a.commandFails(argv("consume meters/ --timeout 50s"), lost+" is missing; that object only indexes them")
+	a.command([]string{"archive", "switch", "--from", a.to})
+	a.expectReadingsOf("meters/ --name billing", a.readings)
+}
+
 func TestTheErrorAtLostRecordsGivesACursorPastThemOnSeveralGroups(t *testing.T) {
 	a := startArchiving(t, t.TempDir)
 	a.outgrowDisks()

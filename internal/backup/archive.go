@@ -242,11 +242,16 @@ func (a *Archive) Entries(ctx context.Context, chain *catalog.Chain, from vsr.Op
 
 // EntriesThrough is Entries, but ends at an op that is not after the head.
 func (a *Archive) EntriesThrough(ctx context.Context, chain *catalog.Chain, from, through vsr.Op) iter.Seq2[[]vsr.Entry, error] {
+	return a.entriesUnder(ctx, catalog.LogPrefix, chain, from, through)
+}
+
+// entriesUnder is EntriesThrough for the objects under catalog.LogPrefix or catalog.CopyPrefix.
+func (a *Archive) entriesUnder(ctx context.Context, kind string, chain *catalog.Chain, from, through vsr.Op) iter.Seq2[[]vsr.Entry, error] {
 	return func(yield func([]vsr.Entry, error) bool) {
 		a.progress.begin(chain.Group, through+1-min(from, through+1))
 		defer a.progress.end()
 		var last vsr.Header
-		for entries, err := range ahead(ctx, a.pieces(ctx, chain, from, through)) {
+		for entries, err := range ahead(ctx, a.piecesUnder(ctx, kind, chain, from, through)) {
 			if err == nil {
 				if err = checkLink(chain, &last, entries); err != nil {
 					entries = nil
@@ -262,8 +267,12 @@ func (a *Archive) EntriesThrough(ctx context.Context, chain *catalog.Chain, from
 
 // pieces gives a job for each piece that Entries needs, and for each stretch that has none.
 func (a *Archive) pieces(ctx context.Context, chain *catalog.Chain, next, end vsr.Op) iter.Seq[entriesJob] {
+	return a.piecesUnder(ctx, catalog.LogPrefix, chain, next, end)
+}
+
+func (a *Archive) piecesUnder(ctx context.Context, kind string, chain *catalog.Chain, next, end vsr.Op) iter.Seq[entriesJob] {
 	return func(yield func(entriesJob) bool) {
-		for r, err := range runsOf(ctx, a.Store, chain.Number, next, end) {
+		for r, err := range runsUnder(ctx, a.Store, kind, chain.Number, next, end) {
 			if err == nil && r.piece == nil {
 				err = &DamageError{describeEntries(chain, r.from, r.through), bucket.ErrMissing}
 			}

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/zeebo/xxh3"
+
 	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/replica/archived"
@@ -62,17 +64,28 @@ func (w *Writer) ListArchive(ctx context.Context) (listed, whole bool, _ error) 
 	l.mu.Lock()
 	store := withoutObjects{w.store, slices.Concat(l.damaged, all.Unsound)}
 	l.mu.Unlock()
+	read := w.askVolumes(ctx, all) // first, so that the listing has their objects
 	found, lost, err := findLost(ctx, store, all)
 	if err != nil {
 		return true, false, err
 	}
+	first, whole := map[int]string{}, len(lost) == 0
+	for _, entries := range slices.Backward(lost) {
+		first[entries.Group] = found.describeLack(entries)
+	}
+	for group := 0; group < len(read) && found != nil; group++ {
+		missed, err := w.missedBy(ctx, group, read[group], found)
+		if err != nil {
+			return true, false, err
+		} else if missed != "" {
+			first[group] = missed
+		}
+		whole = whole && missed == "" && read[group].err == nil
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.lost, l.first = lost, map[int]string{}
-	for _, entries := range slices.Backward(lost) {
-		l.first[entries.Group] = found.describeLack(entries)
-	}
-	return found != nil, len(lost) == 0, nil
+	l.lost, l.first = lost, first
+	return found != nil, whole, nil
 }
 
 // findLost lists a store, unless its catalog needs no volume. It returns the entries that have lost theirs.
@@ -112,7 +125,32 @@ func LackedHeads(ctx context.Context, store bucket.Store, claims archived.Claims
 }
 
 // A stock is the volumes that a store has.
-type stock struct{ volumes []listedVolume }
+type stock struct {
+	volumes []listedVolume
+	// These are set by a deep listing. The hashes are those of the names of all objects with entries, in order.
+	entries map[series]archived.Claims
+	hashes  []uint64
+}
+
+// A series is the objects with entries that one volume may lead to.
+type series struct {
+	chain, group int
+	tag          uint64 // of copies, and 0 for the log
+}
+
+func seriesOf(p catalog.Piece) series {
+	if !p.Copied() {
+		p.Tag = 0
+	}
+	return series{p.Chain, p.Group, p.Tag}
+}
+
+func (s series) prefix() string {
+	if s.tag != 0 {
+		return catalog.CopyPrefix
+	}
+	return catalog.LogPrefix
+}
 
 // A listedVolume is a head that a store has.
 type listedVolume struct {
@@ -123,17 +161,7 @@ type listedVolume struct {
 
 // listVolumes lists the heads, and with deep all other objects too.
 func listVolumes(ctx context.Context, store bucket.Store, deep bool) (*stock, error) {
-	type shelf struct {
-		chain, group int
-		tag          uint64 // of copies, and 0 for the log
-	}
-	shelfOf := func(p catalog.Piece) shelf {
-		if !p.Copied() {
-			p.Tag = 0
-		}
-		return shelf{p.Chain, p.Group, p.Tag}
-	}
-	s, entries, pages := new(stock), map[shelf]archived.Claims{}, map[catalog.Piece]bool{}
+	s, pages := &stock{entries: map[series]archived.Claims{}}, map[catalog.Piece]bool{}
 	for _, prefix := range catalog.PiecePrefixes {
 		for name, err := range store.List(ctx, prefix, "") {
 			p, ok := catalog.ParsePiece(name)
@@ -147,16 +175,17 @@ func listVolumes(ctx context.Context, store bucket.Store, deep bool) (*stock, er
 			case prefix == catalog.PagesPrefix:
 				pages[p] = true
 			default:
-				entries[shelfOf(p)] = joined(entries[shelfOf(p)], own)
+				s.entries[seriesOf(p)], s.hashes = joined(s.entries[seriesOf(p)], own), append(s.hashes, xxh3.HashString(name))
 			}
 		}
 		if !deep { // the heads come first
 			return s, nil
 		}
 	}
+	slices.Sort(s.hashes)
 	for i := range s.volumes {
 		v := &s.volumes[i]
-		v.has = v.has.Within(entries[shelfOf(v.Piece)]...)
+		v.has = v.has.Within(s.entries[seriesOf(v.Piece)]...)
 		for number := range v.Latest.UnixMilli() {
 			if page := (catalog.Piece{Prefix: catalog.PagesPrefix, Chain: v.Chain, First: v.First, Last: v.Last, Group: v.Group, Tag: v.Tag}).Numbered(number); !pages[page] {
 				v.has, v.page = nil, page.Name()
@@ -203,10 +232,6 @@ func (s *stock) describeLack(lacked archived.Claim) string {
 	} else if volumes[0].page != "" {
 		return volumes[0].page
 	}
-	prefix := catalog.LogPrefix
-	if volumes[0].Copied() {
-		prefix = catalog.CopyPrefix
-	}
-	_, after := catalog.ObjectsFrom(prefix, volumes[0].Chain, lacked.First)
+	_, after := catalog.ObjectsFrom(seriesOf(volumes[0].Piece).prefix(), volumes[0].Chain, lacked.First)
 	return fmt.Sprintf("the object with entry %d, whose name is %s-* or soon after that", lacked.First, after)
 }

@@ -12,14 +12,17 @@ import (
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/archived"
 	"corvale.example/harrowgate/internal/replica/moving"
 )
+
+var errNoGroup = errors.New("no node that answers knows where the group is")
 
 // A finder finds the replicas that serve a cluster now.
 type finder struct {
 	dir   string // the operator's folder
 	id    config.ID
-	asked atomic.Int64 // how often primary has
+	asked atomic.Int64 // how often primary and volumes have
 
 	mu       sync.Mutex
 	answered *config.Cluster // as it was when a group last answered
@@ -55,6 +58,21 @@ func (f *finder) format(ctx context.Context) (wire.Format, error) {
 func (f *finder) isArchive(ctx context.Context, url string) (bool, error) {
 	primary, err := f.primary(ctx)
 	return primary.Retention.Archive == url || primary.Archive != nil && slices.Contains(primary.Archive.Stores, url), err
+}
+
+// volumes implements Settings.Volumes.
+func (f *finder) volumes(ctx context.Context, group int) (archived.List, wire.Commit, error) {
+	_, groups, err := f.find(ctx, int(f.asked.Add(1)-1), nil)
+	if err != nil {
+		return archived.List{}, 0, err
+	}
+	defer groups.Close()
+	if group >= len(groups) {
+		return archived.List{}, 0, errNoGroup
+	}
+	ctx, cancel := context.WithTimeout(ctx, groups[group].Timeout)
+	defer cancel()
+	return groups[group].Volumes(ctx)
 }
 
 // primary returns the status of the first that any group has.
@@ -97,7 +115,7 @@ func (g *liveGroup) Pulse(ctx context.Context, query admin.PulseQuery) (admin.Pu
 	if g.client == nil {
 		cluster, groups, err := g.finder.find(ctx, g.tries, g.answered)
 		if g.tries++; err == nil && g.index >= len(groups) {
-			err = errors.New("no node that answers knows where the group is")
+			err = errNoGroup
 		}
 		if err != nil {
 			return admin.Pulse{}, [16]byte{}, err

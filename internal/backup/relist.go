@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 
 	"corvale.example/harrowgate/internal/archive/volume"
@@ -32,7 +33,7 @@ func (a *Archive) stock(ctx context.Context) (_ *stock, err error) {
 // Relistings returns what has a group read all of its archive from this backup, and nothing from another store.
 // If the backup is another cluster's, they also drop the volumes that are not proved. lacked describes the first volume that it cannot replace.
 //
-// It stores a volume where only a chain has the entries.
+// It stores a volume where the store has the entries, and no sound volume of them.
 func (a *Archive) Relistings(ctx context.Context, list archived.List, spent wire.Commit, ofAnother bool) (all []archived.Relisting, lacked string, _ error) {
 	here, proved := a.Store.String(), list.Proved()
 	var covers [][]volume.Label
@@ -49,7 +50,7 @@ func (a *Archive) Relistings(ctx context.Context, list archived.List, spent wire
 		v, labels := &proved[i], covers[i]
 		if labels == nil {
 			var err error
-			if labels, err = a.coverFromChains(ctx, v, spent); err != nil {
+			if labels, err = a.coverAnew(ctx, v, spent); err != nil {
 				lacked = cmp.Or(lacked, fmt.Sprintf("the records from commit %d through %d: %v", max(v.After, spent)+1, v.Commit, err))
 				continue
 			}
@@ -85,10 +86,8 @@ func (a *Archive) covers(ctx context.Context, s *stock, volumes []archived.Volum
 
 // cover is volume.Cover. If the store has the very volume, as when it has been copied or mounted elsewhere, that takes no request and no key.
 func (a *Archive) cover(ctx context.Context, s *stock, v *archived.Volume, spent wire.Commit) ([]volume.Label, error) {
-	for _, own := range s.around(v.Group, v.Last) {
-		if own.Name() == v.Head.Name && len(archived.Claims{{Group: v.Group, First: v.First, Last: v.Last}}.Without(own.has...)) == 0 {
-			return []volume.Label{v.Label}, nil
-		}
+	if own := s.find(v); own != nil && len(archived.Claims{{Group: v.Group, First: v.First, Last: v.Last}}.Without(own.has...)) == 0 {
+		return []volume.Label{v.Label}, nil
 	}
 	source := &storeSource{ctx: ctx, archive: a}
 	return volume.Cover(v.Label, spent, func(op vsr.Op) iter.Seq2[volume.Label, error] {
@@ -123,8 +122,9 @@ func (a *Archive) label(ctx context.Context, source volume.Source, head string) 
 	return l, err
 }
 
-// coverFromChains is cover, but it stores the volumes that are lacking. A backup process that was restarted has left such a gap, if it had no time to fill it.
-func (a *Archive) coverFromChains(ctx context.Context, v *archived.Volume, spent wire.Commit) ([]volume.Label, error) {
+// coverAnew is cover, but it stores the volumes that are lacking. A backup process that was restarted has left such a gap, if it had no time to fill it.
+// So has the loss of a head or a page.
+func (a *Archive) coverAnew(ctx context.Context, v *archived.Volume, spent wire.Commit) ([]volume.Label, error) {
 	all, err := a.Catalog(ctx)
 	if err != nil {
 		return nil, err
@@ -135,6 +135,7 @@ func (a *Archive) coverFromChains(ctx context.Context, v *archived.Volume, spent
 	}
 	t, s := &term{w: w, current: all}, a.stocked // which stores no catalog
 	type attempt struct {
+		kind  string
 		chain int
 		last  vsr.Op
 	}
@@ -144,31 +145,50 @@ func (a *Archive) coverFromChains(ctx context.Context, v *archived.Volume, spent
 		if !uncovered {
 			return labels, err
 		}
-		var chain *catalog.Chain // the newest that is left, since Cover refuses the entries of another log
-		for i := range all.Chains {
-			ch := &all.Chains[i]
-			if related := all.Map.Writer(ch.Group, v.Commit) == all.Map.Writer(v.Group, v.Commit); related && ch.First <= gap.Last && gap.Last <= ch.Head && !tried[attempt{ch.Number, gap.Last}] {
-				chain = ch
-			}
-		}
-		if chain == nil {
+		supplies := s.supplies(all, v, gap.Last) // each is tried, since Cover refuses the entries of another log
+		next := slices.IndexFunc(supplies, func(from supply) bool { return !tried[attempt{from.kind, from.chain.Number, gap.Last}] })
+		if next < 0 {
 			return nil, fmt.Errorf("it lacks %s", s.describeLack(archived.Claim{Group: v.Group, First: gap.Last}))
 		}
-		tried[attempt{chain.Number, gap.Last}] = true
-		wanted := archived.Claim{Group: v.Group, First: max(v.First, chain.First), Last: gap.Last}
+		from := supplies[next]
+		tried[attempt{from.kind, from.chain.Number, gap.Last}] = true
+		wanted := archived.Claim{Group: v.Group, First: max(v.First, from.chain.First), Last: gap.Last}
 		if lacked := (archived.Claims{wanted}).Without(s.sound()...); len(lacked) > 0 && lacked[len(lacked)-1].Last == gap.Last {
 			wanted = lacked[len(lacked)-1]
 		}
-		if err := a.bind(ctx, t, chain, wanted); err != nil && !IsDamage(err) {
+		if err := a.bind(ctx, t, from, wanted); err != nil && !IsDamage(err) {
 			return nil, err
 		}
 	}
 }
 
-// bind stores volumes of some of a chain's entries, and adds them to the stock.
-func (a *Archive) bind(ctx context.Context, t *term, chain *catalog.Chain, wanted archived.Claim) error {
+// A supply is consecutive entries, in the objects of one chain under one prefix.
+type supply struct {
+	kind  string
+	chain *catalog.Chain
+}
+
+// supplies returns those that may have one entry of a volume: the catalog's chains, the newest first, and then the objects that only a claim keeps.
+func (s *stock) supplies(all *catalog.Catalog, v *archived.Volume, op vsr.Op) (found []supply) {
+	for i := range slices.Backward(all.Chains) {
+		if ch := &all.Chains[i]; all.Map.Writer(ch.Group, v.Commit) == all.Map.Writer(v.Group, v.Commit) && ch.First <= op && op <= ch.Head {
+			found = append(found, supply{catalog.LogPrefix, ch})
+		}
+	}
+	for _, on := range slices.SortedFunc(maps.Keys(s.entries), func(a, b series) int { return cmp.Or(b.chain-a.chain, cmp.Compare(a.tag, b.tag)) }) {
+		for _, has := range s.entries[on] {
+			if on.group == v.Group && has.First <= op && op <= has.Last {
+				found = append(found, supply{on.prefix(), &catalog.Chain{Number: on.chain, Group: on.group, First: has.First}})
+			}
+		}
+	}
+	return found
+}
+
+// bind stores volumes of some of a supply's entries, and adds them to the stock.
+func (a *Archive) bind(ctx context.Context, t *term, supplied supply, wanted archived.Claim) error {
 	source := func(ctx context.Context, from, through vsr.Op, take func([]vsr.Entry) error) error {
-		for entries, err := range a.EntriesThrough(ctx, chain, from, through) {
+		for entries, err := range a.entriesUnder(ctx, supplied.kind, supplied.chain, from, through) {
 			if err == nil {
 				err = take(entries)
 			}
@@ -179,7 +199,7 @@ func (a *Archive) bind(ctx context.Context, t *term, chain *catalog.Chain, wante
 		return nil
 	}
 	for wanted.First <= wanted.Last {
-		label, err := t.copyVolume(ctx, source, chain.Number, wanted, archived.MaxVolumeBytes)
+		label, err := t.copyVolume(ctx, source, supplied.chain.Number, wanted, archived.MaxVolumeBytes)
 		if err != nil {
 			return err
 		}

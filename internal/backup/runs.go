@@ -19,13 +19,18 @@ type run struct {
 
 // runsOf lists where a store has a chain's entries from one op through another.
 func runsOf(ctx context.Context, store bucket.Store, chain int, next, end vsr.Op) iter.Seq2[run, error] {
+	return runsUnder(ctx, store, catalog.LogPrefix, chain, next, end)
+}
+
+// runsUnder is runsOf for the objects under catalog.LogPrefix or catalog.CopyPrefix.
+func runsUnder(ctx context.Context, store bucket.Store, kind string, chain int, next, end vsr.Op) iter.Seq2[run, error] {
 	return func(yield func(run, error) bool) {
 		give := func(p *catalog.Piece, last vsr.Op) bool {
 			r := run{p, next, min(last, end)}
 			next = max(next, r.through+1)
 			return r.from > r.through || yield(r, nil)
 		}
-		prefix, after := catalog.PiecesFrom(chain, next)
+		prefix, after := catalog.ObjectsFrom(kind, chain, next)
 		// A piece that a crash left may lie within a later one, and so be listed first. So only the end of the list proves a hole.
 		var waiting []catalog.Piece
 		for name, err := range store.List(ctx, prefix, after) {

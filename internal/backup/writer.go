@@ -25,6 +25,7 @@ import (
 	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/archived"
 )
 
 // ErrTakenOver ends a backup when another process has begun to write to its store.
@@ -42,6 +43,8 @@ type Settings struct {
 	Format func(context.Context) (wire.Format, error)
 	// IsArchive, if set, asks whether the cluster has or puts archived records at a URL.
 	IsArchive func(ctx context.Context, url string) (bool, error)
+	// Volumes, if set, is admin.Client.Volumes for one group.
+	Volumes func(ctx context.Context, group int) (archived.List, wire.Commit, error)
 }
 
 // A misfitError says that a store holds a backup which a writer's Settings do not fit.

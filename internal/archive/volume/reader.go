@@ -2,6 +2,7 @@ package volume
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -46,13 +47,51 @@ func (r Reader) from(reached func(*Span) bool) ([]Row, error) {
 		return nil, nil
 	}
 	page, err := r.Load(Part{Kind: KindTable, Ref: pages[0].Ref})
-	if err != nil {
+	if IsDamage(err) {
+		return nil, &TableError{min(r.Commit, Reach(pages, err)), err}
+	} else if err != nil {
 		return nil, err
 	}
 	if rows := page[0].rows; rows[0].First != pages[0].First || rows[len(rows)-1].Last != pages[0].Last || rows[len(rows)-1].Commit != pages[0].Commit {
 		return nil, misplaced(pages[0].Ref)
 	}
 	return r.clip(search(page[0].rows)), nil
+}
+
+// A TableError says that the entries through a commit number cannot be found, since their page of the table is missing or damaged.
+type TableError struct {
+	Through wire.Commit
+	error
+}
+
+func (e *TableError) Unwrap() error { return e.error }
+
+// Reach returns the last commit number of the rows that are lost with the first, given the error in reading that one.
+// A missing object takes all of its blocks. A block that has another checksum says nothing of its neighbours.
+func Reach(rows []Row, err error) wire.Commit {
+	last := 0
+	for errors.Is(err, blocks.ErrMissing) && last+1 < len(rows) && rows[last+1].Name == rows[0].Name {
+		last++
+	}
+	return rows[last].Commit
+}
+
+// Rows returns all of the label's blocks.
+func (r Reader) Rows() (rows []Row, _ error) {
+	var pages []Part
+	for i := range r.table {
+		if page := &r.table[i]; page.Last >= r.First && page.First <= r.Last {
+			pages = append(pages, Part{Kind: KindTable, Ref: page.Ref})
+		}
+	}
+	contents, err := r.Load(pages...)
+	if err != nil {
+		return nil, err
+	}
+	for _, c := range contents {
+		rows = append(rows, c.rows...)
+	}
+	return r.clip(rows[searchOp(rows, r.First):]), nil
 }
 
 // clip confines rows to the label's entries. The first row has some of those.

@@ -86,7 +86,8 @@ func newArchiveSwitchCommand() *cobra.Command {
 Every backup of the cluster has all of them, once "backup verify" passes. So use this if the
 archive's store is lost or damaged, or is to move. Each replica should be able to read the URL,
 and nothing changes unless most can.
-With the archive's own URL, it replaces lost objects where that store has their entries twice.
+With the archive's own URL, it makes a lost index anew, and replaces other lost objects where
+that store has their entries twice.
 
 Nothing is deleted. Where newer records go is set by "retention --archive".`,
 		Example: "  harrowgate archive switch --dir grid --from 's3://second/grid?endpoint=https://s3.example'",
@@ -137,6 +138,9 @@ func switchArchive(ctx context.Context, op *cli.Operator, group int, from *backu
 		return err
 	}
 	list, spent, err := volumes()
+	if err == nil {
+		err = from.Inspect(ctx, list, spent)
+	}
 	if err != nil {
 		return err
 	}

@@ -13,7 +13,6 @@ import (
 
 	"corvale.example/harrowgate/internal/archive/volume"
 	"corvale.example/harrowgate/internal/replica/archived"
-	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 const (
@@ -55,7 +54,7 @@ func requestOf(store string, r volume.Range) Request {
 // A want is a part that a pass has lacked, or that a later one will need.
 type want struct {
 	store  string
-	volume vsr.Op // its last
+	volume *archived.Volume
 	volume.Part
 }
 
@@ -104,7 +103,7 @@ func (w *Wait) Cancel() { w.ready = nil }
 
 type job struct {
 	store  string
-	volume vsr.Op
+	volume *archived.Volume
 	parts  volume.Range
 	slots  []*slot
 	bytes  int
@@ -341,7 +340,7 @@ func (c *Cache) note(j job, errs []error) {
 // recheck asks for the damaged part again. Its reader may have stopped, or may go on at another replica.
 func (c *Cache) recheck(list archived.List) {
 	j, volumes := c.damaged, list.Proved()
-	if at := archived.Search(volumes, j.volume); at == len(volumes) || volumes[at].Last != j.volume || volumes[at].Store != j.store {
+	if at := archived.Search(volumes, j.volume.Last); at == len(volumes) || volumes[at] != *j.volume { // it is released or relisted
 		c.stats.Damage = nil
 		return
 	}

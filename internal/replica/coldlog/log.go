@@ -90,7 +90,7 @@ type source struct {
 func (s source) Load(parts ...volume.Part) (contents []*volume.Content, err error) {
 	l := s.log
 	for _, p := range parts {
-		w := want{s.volume.Store, s.volume.Last, p}
+		w := want{s.volume.Store, s.volume, p}
 		content, failure := l.cache.get(&w, !l.planning)
 		if held := l.held[w.key()]; held != nil {
 			content, failure = held, nil
@@ -113,13 +113,25 @@ func (l *Log) open(v *archived.Volume) (volume.Reader, error) {
 	return volume.Open(source{l, v}, &v.Label)
 }
 
-// fail notes why a pass could not read a volume, and returns that.
-func (l *Log) fail(v *archived.Volume, err error) error { return l.failThrough(v, v.Commit, err) }
+// onlyAnIndex tells an operator that the cursor in the error would pass records which may yet be read.
+const onlyAnIndex = "; that object only indexes them, so they may all be INTACT: before you skip any, run harrowgate archive switch with that URL, which indexes them again"
 
-// failThrough is fail for an object that is needed only as far as a commit number.
-func (l *Log) failThrough(v *archived.Volume, through wire.Commit, err error) error {
+// fail notes why a pass could not read a volume's head or table, and returns that.
+func (l *Log) fail(v *archived.Volume, err error) error {
+	through, remedy := v.Commit, ""
+	if table, is := errors.AsType[*volume.TableError](err); is {
+		through = table.Through
+	}
+	if volume.IsDamage(err) {
+		remedy = onlyAnIndex
+	}
+	return l.failThrough(v, through, err, remedy)
+}
+
+// failThrough notes why a pass could not read the entries as far as a commit number, and returns that.
+func (l *Log) failThrough(v *archived.Volume, through wire.Commit, err error, remedy string) error {
 	if err != nil && !errors.Is(err, ErrPending) {
-		l.failure, l.lost = fmt.Errorf("in the archive %s, and %w", v.Store, err), through
+		l.failure, l.lost = fmt.Errorf("in the archive %s, and %w%s", v.Store, err, remedy), through
 	}
 	return err
 }
@@ -184,11 +196,7 @@ func (l *Log) Read(from vsr.Op, maxBytes int) ([]vsr.Entry, error) {
 		r.Prefetch(l.withVerdicts(r, from)...)
 		return nil, err
 	}
-	last := 0
-	for last+1 < len(rows) && rows[last+1].Name == rows[0].Name {
-		last++
-	}
-	return nil, l.failThrough(v, rows[last].Commit, err)
+	return nil, l.failThrough(v, volume.Reach(rows, err), err, "")
 }
 
 // withVerdicts returns the block of an op, and those that follow as far as its verdicts, or as far as the cache has room.
