@@ -14,7 +14,7 @@ A rebuild must need no authority and no signer, since those may be in the lost s
 | Sealed certificates for every seat, made in advance | Their number is spares times replicas, and a resize or split makes them useless. |
 | Every host has a certificate, and every replica is a seat, as first planned | It changes every cluster, with or without spares. |
 
-The price: a party without a book cannot check a claim. So a stolen spare can do what a revoked replica can, as [listed](../docs/reference/security.md).
+The price: a party without a book cannot check a claim. Operators' commands [gather one](bugs/stolen-spare-posed-as-a-replica.md), and a free spare has none. So a stolen spare can tie up others, as [listed](../docs/reference/security.md).
 
 ## Where we left the first plan
 

@@ -325,4 +325,26 @@ func TestASpareThatClaimsASeatByItselfGetsNothing(t *testing.T) {
 		t.Errorf("the spare has %d entries (%v), and the primary knows of the moves %v", own.Op, err, moves)
 	}
 	c.gateway("meter").register(1).write(1, "after", wire.Applied)
+
+	// It answers operators at the replica's address, and then is all that answers.
+	c.must(node.Kill(), c.Replicas[2].Kill())
+	claimant.Listen.Admin = c.Config.Replicas[2].Admin
+	c.must(claimant.Save(), node.Start())
+	c.eventually("an operator refuses it", func() error {
+		_, err := c.Admin.ReplicaStatus(c.ctx(), 2)
+		return mentions(fmt.Sprint(err), []string{node.Name + " is not known to have the seat"})
+	})
+	if _, err := c.Admin.DialTap(c.ctx(), 2); err == nil {
+		t.Error("a backup would copy from it")
+	}
+	claimant.Listen.Admin = spare.Admin
+	c.must(node.Kill(), claimant.Save(), c.Replicas[0].Kill(), c.Replicas[1].Kill(), c.Edges[0].Kill(), node.Start())
+	c.eventually("it answers", func() error {
+		_, err := admin.Post[admin.Status](c.ctx(), admin.NewNode(c.issue("admin", pki.RoleAdmin), pki.RoleReplica, spare.Admin), localtest.Patience, "/v1/status", nil)
+		return err
+	})
+	filed, err := config.LoadCluster(c.Dir)
+	if c.must(err); len(filed.Spares) != 1 || admin.ServingWithin(c.ctx(), filed, localtest.Patience).Replicas[2].Admin == spare.Admin {
+		t.Errorf("commands take one of the spares %v for replica 2, on its own word", filed.Spares)
+	}
 }

@@ -35,6 +35,7 @@ type Client struct {
 
 	owners          *wire.Map // as the cluster's file had it
 	replicas, edges nodes
+	seats           *seats
 	// moves counts the moves that the replicas have told of, and that the cluster's file lacked.
 	moves atomic.Uint64
 }
@@ -54,12 +55,14 @@ func NewClient(cluster config.Cluster, credential *pki.Credential) *Client {
 }
 
 func newClient(cluster config.Cluster, group int, credential *pki.Credential) *Client {
+	known := seatsOf(cluster, group)
 	c := &Client{
 		Group:    cluster.Group(group),
 		Lineup:   cluster.Lineup(group).Number,
 		Timeout:  DefaultTimeout,
 		owners:   cluster.Map(),
-		replicas: newNodes(credential.GroupTLS(cluster.Group(group)), cluster.AdminAddresses(group)),
+		seats:    known,
+		replicas: newNodes(known.guard(credential.GroupTLS(cluster.Group(group))), cluster.AdminAddresses(group)),
 		edges:    newNodes(credential.ClientTLS(pki.RoleEdge), cluster.HTTPSAddresses()),
 	}
 	for i, h := range c.replicas.homes {

@@ -48,6 +48,7 @@ func (h *home) setUnmoved(unmoved bool) {
 
 // learnMoves follows the replicas that have moved since the cluster's file was copied.
 func (c *Client) learnMoves(moves []config.Residence) {
+	c.seats.learn(moves)
 	for i, at := range moves[:min(len(moves), len(c.replicas.homes))] {
 		h := c.replicas.homes[i]
 		h.mu.Lock()

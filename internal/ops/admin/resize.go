@@ -161,7 +161,8 @@ func ServingLineup(ctx context.Context, c config.Cluster, group int, credential 
 }
 
 func (f *finding) seek(ctx context.Context, c config.Cluster, group int, credential *pki.Credential) config.Lineup {
-	n := newNodes(f.groupTLS(c, group, credential), nil)
+	seated := seatsOf(c, group)
+	n := newNodes(seated.guard(f.groupTLS(c, group, credential)), nil)
 	defer n.http.CloseIdleConnections()
 	known := []config.Lineup{c.Lineup(group)} // the earlier first
 	if other := c.Resized.Of(group).Other; other != nil && other.Number > known[0].Number {
@@ -187,19 +188,22 @@ func (f *finding) seek(ctx context.Context, c config.Cluster, group int, credent
 		return news
 	}
 	for _, a := range askAll[edgeNews](ctx, edges, f.patience, EdgeStatusPath, nil) {
+		seated.learn(a.Value.Moves[group])
 		if f.hear(a.Value.Splits); borneOut(a.Value) {
 			return l
 		}
 	}
-	// They may all have been rebuilt on spares.
+	// They may all have been rebuilt on spares. One spare's word only says where to ask.
 	var addresses []string
 	for _, s := range c.Spares {
 		addresses = append(addresses, s.Admin)
 	}
 	spares := newNodes(f.groupTLS(c, group, credential), addresses)
 	defer spares.http.CloseIdleConnections()
-	for _, a := range askAll[Status](ctx, spares, f.patience, pathStatus, nil) {
-		if a.Value.Lineups.Own == l.Number && borneOut(edgeNews{Moves: map[int][]config.Residence{group: a.Value.Moves}}) {
+	told := slices.DeleteFunc(askAll[Status](ctx, spares, f.patience, pathStatus, nil), func(a Answer[Status]) bool { return a.Value.Lineups.Own != l.Number })
+	seated.learnFromSpares(told, len(l.Replicas))
+	for _, a := range told {
+		if borneOut(edgeNews{Moves: map[int][]config.Residence{group: a.Value.Moves}}) {
 			break
 		}
 	}

@@ -134,6 +134,8 @@ type Status struct {
 
 	// CertificateIssued is in Unix nanoseconds. A [Client] takes it from the connection.
 	CertificateIssued uint64 `json:"-"`
+	// Spare is the peer address in its certificate, if that is a spare's. It is from the connection too.
+	Spare string `json:"-"`
 }
 
 // A Copy is a process that has a replica's certificate, and is not the one at its address.

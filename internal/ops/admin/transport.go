@@ -108,7 +108,9 @@ func askAt[T any](ctx context.Context, n nodes, address string, timeout time.Dur
 	err = decoder.Decode(&value)
 	if status, ok := any(&value).(*Status); ok {
 		peer, _ := pki.PeerIdentity(*response.TLS) // the handshake has read it
-		status.CertificateIssued = peer.Issued
+		if status.CertificateIssued = peer.Issued; peer.Spare != nil {
+			status.Spare = peer.Spare.Peer
+		}
 	}
 	return value, err
 }

@@ -39,8 +39,8 @@ func CheckCurrent(ctx context.Context, cluster config.Cluster) (answered bool, v
 	ctx, cancel := context.WithTimeout(ctx, glancePatience)
 	defer cancel()
 	verdicts := make(chan error, len(cluster.Replicas))
-	for _, replica := range cluster.Replicas {
-		go func() { verdicts <- compare(ctx, a, admin.NewNode(operator, pki.RoleReplica, replica.Admin)) }()
+	for place := range cluster.Replicas {
+		go func() { verdicts <- compare(ctx, a, admin.NewReplicaNode(operator, cluster, place)) }()
 	}
 	for range cluster.Replicas {
 		if err := <-verdicts; errors.Is(err, errReplaced) {

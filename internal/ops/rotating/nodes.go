@@ -28,6 +28,14 @@ const maxDeciders = 3
 type node struct {
 	name, address string
 	role          pki.Role
+	place         int // of a replica
+}
+
+func (r *Rotator) clientOf(n node, operator *pki.Credential) admin.Node {
+	if n.role == pki.RoleReplica {
+		return admin.NewReplicaNode(operator, r.Cluster, n.place)
+	}
+	return admin.NewNode(operator, n.role, n.address)
 }
 
 func (r *Rotator) nodes() (nodes []node) {
@@ -38,14 +46,14 @@ func (r *Rotator) nodes() (nodes []node) {
 				name = s.Name + " (in its seat/)" // the replica's own folder here is the old machine's
 			}
 		}
-		nodes = append(nodes, node{name, replica.Admin, pki.RoleReplica})
+		nodes = append(nodes, node{name, replica.Admin, pki.RoleReplica, i})
 	}
 	for i, address := range r.Cluster.HTTPSAddresses() {
-		nodes = append(nodes, node{r.Cluster.EdgeName(i), address, pki.RoleEdge})
+		nodes = append(nodes, node{r.Cluster.EdgeName(i), address, pki.RoleEdge, 0})
 	}
 	for _, s := range r.Spares {
 		if s.Available() {
-			nodes = append(nodes, node{s.Name, s.Admin, pki.RoleSpare})
+			nodes = append(nodes, node{s.Name, s.Admin, pki.RoleSpare, 0})
 		}
 	}
 	return nodes
@@ -69,10 +77,10 @@ func (r *Rotator) spread(ctx context.Context, a *pki.Authority) error {
 	decided := a.Rotation().Stage != pki.Introducing
 	for i, n := range nodes {
 		if decided {
-			giving.Go(func() { errs[i] = give(ctx, a, admin.NewNode(operator, n.role, n.address)) })
+			giving.Go(func() { errs[i] = give(ctx, a, r.clientOf(n, operator)) })
 			continue
 		}
-		errs[i] = give(ctx, a, admin.NewNode(operator, n.role, n.address))
+		errs[i] = give(ctx, a, r.clientOf(n, operator))
 		if decided = hasAnswered(errs[i]); decided && errs[i] != nil {
 			return fmt.Errorf("%s has not taken its certificate: %w", n.name, errs[i])
 		}
