@@ -206,6 +206,26 @@ func TestNothingIsRebuiltThatIsBackPausedOrOnlyCutOffFromItsPeers(t *testing.T) 
 	l.finish()
 }
 
+func TestAReplicaWhoseDiskHangsIsRebuiltOnASpareWithRoom(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Faults: true, Edges: 1})
+	small := c.enrol("127.0.0.1 --disk-budget 16MiB")
+	c.command(argv("heal --after 1s"))
+	writer := c.client("bulk", 1)
+	for range 300 {
+		c.publish(writer, "bulk", strings.Repeat("x", 60<<10))
+	}
+	_, backups := c.roles()
+	c.must(backups[0].StallDisk(true))
+	c.store("meanwhile", 1)
+	c.awaitHold(0, backups[0], healing.HoldNoSpare)
+	c.command(argv("heal"), small.Name, "its disk budget is below")
+	c.enrol("127.0.0.1")
+	if old := c.awaitSeats(1)[0]; old != backups[0] {
+		t.Fatalf("%s was rebuilt", old.Name)
+	}
+	c.store("after", 1)
+}
+
 func TestGroupsShareOneSpareWithoutTheFirst(t *testing.T) {
 	c := start(t, local.Options{Groups: 3, Replicas: 3, Edges: 1})
 	c.must(c.EnrolSpares(c.ctx(), 1, 0), local.Each(c.Group(0), (*local.Replica).Kill))

@@ -26,6 +26,7 @@ type following struct {
 
 	copying *process // while it fills the disk; the machine's own process is then dead
 	doing   string
+	gains   uint64
 }
 
 func (f *following) start() {
@@ -45,7 +46,7 @@ func (f *following) start() {
 	t := &task{w: w}
 	follower := &moving.Follower{
 		Goal: f.goal(t), Roams: m.seated, Lineup: m.lineupNumber(), Home: m.index % len(f.sources()), Rate: pick[int64](w.rand, 50_000, 1<<20),
-		Book: fixedBook(len(f.sources())), Disk: disk, Clock: taskClock{w, t, f.speed}, Tell: f.tell,
+		Book: fixedBook(len(f.sources())), Disk: disk, Clock: taskClock{w, t, f.speed}, Tell: f.tell, Gained: func() { f.gains++ },
 		Dial: func(_ context.Context, i int, _ string) (net.Conn, error) { return f.dial(t, f.sources()[i]) },
 	}
 	if found.Meta.Whole || m.former == nil && !moving.MayBeACopy(disk, found, m.lineupNumber()) {
@@ -117,7 +118,7 @@ func (f *following) tell(doing string) {
 
 // dial joins the follower to a replica's source.
 func (f *following) dial(t *task, to *machine) (net.Conn, error) {
-	if to.dead {
+	if to.dead || f.m.walledIn {
 		return nil, errors.New("connection refused")
 	}
 	run, source, w := to.process, to.sourceFor(f.m), f.m.w

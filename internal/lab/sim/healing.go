@@ -29,6 +29,7 @@ type ward struct {
 	spares []*spare
 	// stranded has the replicas of which the edges say that they reach them.
 	stranded vsr.Set
+	refuses  bool // a story lets no spare take over
 	closed   bool // the run goes on to restores, which begin other histories
 	seatOracle
 }
@@ -42,6 +43,9 @@ type spare struct {
 	held *healing.Key
 	move *move // nil if the seat is another group's
 	lost bool  // it never starts again
+
+	budget   int64
+	walledIn bool // it answers primaries, and can reach no replica
 }
 
 // addWard enrols a spare at each of some hosts, which are named by their sites. The replicas are at a0, b1, c2, a3 and b4.
@@ -94,10 +98,12 @@ func (h *ward) hostOf(index int, issued uint64) string {
 // patient is what a machine has to do with healing.
 type patient struct {
 	healer *healing.Healer
-	seated bool // it runs on a spare's certificate
-	heard  [vsr.MaxReplicas]struct {
+	// seated says that it runs on a spare's certificate. walledIn is that spare's.
+	seated, walledIn bool
+	heard            [vsr.MaxReplicas]struct {
 		beat vsr.Beat // the peer's latest
-		at   time.Duration
+		// The last beat came at. The last that showed another Done came at doneAt, and the last of a member whose disk works at servedAt.
+		at, doneAt, servedAt time.Duration
 	}
 }
 
@@ -105,7 +111,12 @@ func (m *machine) noteBeat(from int, message vsr.Message) {
 	if beat, ok := message.(*vsr.Beat); ok && m.w.ward != nil {
 		last := &m.heard[from]
 		if beat.Boot == last.beat.Boot && beat.Seq > last.beat.Seq {
-			last.at = m.w.now
+			if last.at = m.w.now; beat.Done != last.beat.Done {
+				last.doneAt = m.w.now
+			}
+			if beat.Member && !beat.Stalled {
+				last.servedAt = m.w.now
+			}
 		}
 		if beat.Boot != last.beat.Boot || beat.Seq > last.beat.Seq {
 			last.beat = *beat
@@ -128,7 +139,7 @@ func (m *machine) runHealer() {
 	}
 	decided := func(seat healing.Seat) { m.w.logf("replica %d has logged the seat %+v", m.index, seat) }
 	config := healing.Config{Period: healPeriod, SameMachine: func(a, b string) bool { return a == b }}
-	healer := healing.New(config, watchedLog{healing.NodeLog{Node: m.node, Index: m.index, Locate: locate, Decided: decided}, m})
+	healer := healing.New(config, watchedLog{healing.NodeLog{Node: m.node, Index: m.index, Budget: m.w.plan.DiskBudget, Locate: locate, Decided: decided}, m})
 	m.healer = healer
 	m.every(healPeriod, func() {
 		if m.settleSeats(); h.closed {
@@ -184,6 +195,9 @@ func (s *spare) answer(c healing.Call) (_ healing.Answer, answers bool) {
 		return healing.Answer{}, false
 	}
 	a, _ := s.desk.Answer(s.Now(), c, s)
+	if a.Budget = s.budget; s.move != nil {
+		a.Gains = s.move.next.following.gains
+	}
 	return a, !s.dead
 }
 
@@ -217,7 +231,7 @@ func (s *spare) Take(seat healing.Seat) error {
 	if s.held = &seat.Key; seat.Group == 0 {
 		h.hosts[seat.Since] = s.Host
 		s.move = w.newMove(w.machines[seat.Index], seat.Since)
-		s.move.seat, s.move.next.seated = &seat, true
+		s.move.seat, s.move.next.seated, s.move.next.walledIn = &seat, true, s.walledIn
 		s.move.begin()
 	}
 	if !w.healed && w.plan.Faults != nil && w.chance(0.2) { // before it has answered
@@ -264,7 +278,7 @@ func (h spareHost) ShutOut(_ context.Context, index int, _ uint64) error {
 	for _, other := range h.m.w.machines {
 		bad += int(wire.Flag(other.bad && other.index != index, 1))
 	}
-	if bad >= h.m.size()/2 {
+	if bad >= h.m.size()/2 || h.m.w.ward.refuses {
 		return errors.New("too many disks are bad")
 	}
 	h.m.healer.TakeOver(h.spare, h.key, func(error) {})
@@ -309,7 +323,7 @@ func (w *World) addWardUnderFaults() {
 		if w.healed {
 			return
 		}
-		switch s := pick(w.rand, h.spares...); w.rand.IntN(10) {
+		switch s := pick(w.rand, h.spares...); w.rand.IntN(11) {
 		case 0:
 			h.rival()
 		case 1:
@@ -326,6 +340,8 @@ func (w *World) addWardUnderFaults() {
 			if s.move == nil || !s.move.done {
 				s.kill(w.while())
 			}
+		case 10:
+			w.victim().stalledTil = w.now + 2*time.Second + w.upTo(2*time.Second) // which may be long enough for a rebuild
 		default:
 			if m := w.victim(); !w.lacksSite() {
 				w.self.after(h.after+w.upTo(pick(w.rand, time.Second, 3*time.Second)), w.lose(w.chance(0.5), m))

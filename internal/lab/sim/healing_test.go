@@ -220,7 +220,7 @@ func TestHealingUnderRandomFaults(t *testing.T) {
 	for _, f := range sum.Failures {
 		t.Fatalf("%v\nreplay it with: go run ./cmd/harrowgate-sim -focus healing -replay %d", f.Err, f.Seed)
 	}
-	for _, path := range []string{"healing: seated under faults", "healing: copy deleted", "healing: a machine that was lost for good is rebuilt"} {
+	for _, path := range []string{"healing: seated under faults", "healing: copy deleted", "healing: a machine that was lost for good is rebuilt", "healing: a replica that is heard is rebuilt"} {
 		if sum.Paths[path] == 0 {
 			t.Errorf("no seed reached %q", path)
 		}
@@ -247,5 +247,100 @@ func TestHealingCopiesFromNoReplicaThatIsKnownToBeLost(t *testing.T) {
 		for end := w.now + time.Second; w.now < end; w.runFor(ms) {
 			w.expect(!strings.Contains(following.doing, "timeout"), "it waited for no lost replica")
 		}
+	})
+}
+
+// hang stalls a backup's disk for good.
+func (w *World) hang(m *machine) {
+	w.until("it was no primary", func() bool {
+		if w.primary() == m {
+			_ = m.node.Handover((m.index + 1) % len(w.machines)) // it is asked again
+		}
+		return w.primary() != nil && w.primary() != m
+	})
+	m.stalledTil = w.now + time.Hour
+	w.put()
+}
+
+func TestHealingRebuildsAReplicaWhoseDiskHangsBeforeOneThatIsLost(t *testing.T) {
+	t.Parallel()
+	healScript(t, "a5 b7", func(w *World, h *ward) {
+		h.pause(healing.Pause{}, 5*time.Second)
+		w.hang(w.machines[4])
+		w.fence(false, w.machines[3])
+		w.until("a rebuild began", func() bool { return len(h.facts().Seats) > 0 })
+		w.expect(h.seat(4).Stage == healing.Copying, "the one that is heard went first")
+		h.awaitRebuilt(4, "b7")
+		h.awaitRebuilt(3, "a5")
+	})
+}
+
+func TestHealingRebuildsAReplicaThatIsHeardAndNeverRejoins(t *testing.T) {
+	t.Parallel()
+	healScript(t, "a5", func(w *World, h *ward) {
+		clone := w.machines[3]
+		w.network.intercept = func(_, to int, _ vsr.Message) bool { return w.machines[to] == clone }
+		clone.restartOn(func(*machine) {})
+		h.awaitRebuilt(3, "a5")
+		w.expect(w.Paths["healing: a replica that is heard is rebuilt"] == 1, "it was heard all along")
+	})
+}
+
+func TestHealingLeavesAReplicaAloneWhoseDiskStallsOften(t *testing.T) {
+	t.Parallel()
+	healScript(t, "a5", func(w *World, h *ward) {
+		for range 12 {
+			w.machines[3].stalledTil = w.now + 1400*ms
+			w.put()
+			w.runFor(1400*ms + 4*healPeriod)
+		}
+		w.expect(h.seat(3).Stage == "", "no rebuild began")
+	})
+}
+
+func TestHealingRebuildsAReplicaThatCanBelieveNoneOfItsPeers(t *testing.T) {
+	t.Parallel()
+	healScript(t, "a5 a6 b7 b8 c9", func(w *World, h *ward) {
+		h.stranded = 1 << 3
+		w.fence(true, w.machines[3])
+		for _, index := range []int{0, 1, 2, 4} {
+			w.expect(h.seat(3).Stage == "", "it waited for the network while a peer had a certificate of its own")
+			old := w.machines[index]
+			w.lose(false, old)
+			w.until("a peer was rebuilt", func() bool { m := w.machines[index]; return m != old && m.lacking() == "" && !m.bad })
+		}
+		h.awaitRebuilt(3, "a6")
+	})
+}
+
+func TestHealingPassesOverASpareThatIsTooSmallOrGainsNothing(t *testing.T) {
+	t.Parallel()
+	healScript(t, "a5 a6 a7 a8", func(w *World, h *ward) {
+		small, stuck, late := h.spares[0], h.spares[1], h.spares[2:]
+		small.budget, stuck.walledIn, late[0].walledIn = 100, true, true
+		late[0].dead, late[1].dead = true, true
+		w.lose(false, w.machines[3])
+		w.until("a spare had the seat", func() bool { return h.seat(3).Stage == healing.Copying })
+		w.runFor(1200 * healPeriod)
+		h.expectHold(3, healing.HoldNoSpare)
+		w.expect(h.seat(3).Spare == stuck.Name && h.seat(3).Stage == healing.Copying, "the only spare with room kept its seat")
+		late[0].start()
+		late[1].start()
+		w.runFor(1200 * healPeriod)
+		h.awaitRebuilt(3, "a8")
+		w.expect(w.Paths["healing: copying"] == 3, "each spare with room was tried once")
+	})
+}
+
+// It has copied the log, and the group does not let it take over.
+func TestHealingKeepsASpareThatWaitsForAnotherReplica(t *testing.T) {
+	t.Parallel()
+	healScript(t, "a5 a6", func(w *World, h *ward) {
+		w.lose(false, w.machines[3])
+		h.refuses = true
+		w.runFor(1400 * healPeriod)
+		w.expect(w.Paths["healing: copying"] == 1 && h.seat(3).Stage == healing.Copying, "the spare kept its seat")
+		h.refuses = false
+		h.awaitRebuilt(3, "a5")
 	})
 }

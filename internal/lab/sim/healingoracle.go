@@ -105,6 +105,9 @@ func (h *ward) noteVacated(key healing.Key) {
 	h.vacated[key] = true
 }
 
+// leastIdle is for how long a replica that is heard must have done no work, however short the delay. It leaves some periods for the healer's sampling.
+const leastIdle = 25 * healPeriod
+
 // A watchedLog checks each decision when its primary makes it.
 type watchedLog struct {
 	healing.NodeLog
@@ -114,10 +117,17 @@ type watchedLog struct {
 func (l watchedLog) Commit(d healing.Decision, done func(error)) {
 	m, w, seat := l.m, l.m.w, d.Seat
 	// A jump of its clock counts for some of a replica's absence.
-	if away := w.now - m.heard[seat.Index].at; seat.Stage == healing.Copying && w.jumped == 0 && away < w.ward.after {
-		w.failf("replica %d begins to rebuild replica %d, which it heard %v ago", m.index, seat.Index, away)
+	s, heard := m.node.Status(), &m.heard[seat.Index]
+	worked := heard.doneAt
+	if !s.Excused.Has(seat.Index) {
+		worked = max(worked, heard.servedAt)
 	}
-	if s := m.node.Status(); seat.Stage == healing.Seated && s.Peers[seat.Index].Live && s.Peers[seat.Index].Member && !s.Excused.Has(seat.Index) {
+	if seat.Stage == healing.Copying && w.jumped == 0 && w.now-heard.at < w.ward.after {
+		if w.count("healing: a replica that is heard is rebuilt", 1); w.now-worked < max(w.ward.after, leastIdle) {
+			w.failf("replica %d begins to rebuild replica %d, which it heard %v ago, and which worked %v ago", m.index, seat.Index, w.now-heard.at, w.now-worked)
+		}
+	}
+	if peer := s.Peers[seat.Index]; seat.Stage == healing.Seated && peer.Live && peer.Member && !peer.Stalled && !s.Excused.Has(seat.Index) {
 		w.failf("replica %d shuts out replica %d, which is back", m.index, seat.Index)
 	}
 	for _, p := range healing.Read(l.Directory().Facts(), "").Pauses {

@@ -4,16 +4,21 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"time"
 
 	"corvale.example/harrowgate/internal/replica/directory"
 )
 
-// These are multiples of the period. The last two are at least the delay.
+// These are multiples of the period. All but the first are at least the delay.
 const (
 	idleEvery = 4  // how often a spare is asked how it is, while no replica is due
 	patience  = 20 // for a silent spare that has been offered a seat
-	grace     = 30 // for a replica's new machine, from its predecessor's revocation until it is first heard
+	// grace is for a replica's new machine, from its predecessor's revocation until it is first heard, and for a replica that is heard and does no work.
+	grace = 30
+	// stuckAfter is for a spare whose copy gains nothing. A large checkpoint takes minutes, and shows no gain.
+	stuckAfter = 1200
 )
 
 // A Log is a Healer's view of its own group.
@@ -51,6 +56,8 @@ type Healer struct {
 	deciding bool
 	contacts map[string]*contact // by spare; nil unless it leads
 	fresh    []freshness         // by replica
+	tickedAt time.Duration
+	bytes    int64 // View.Bytes at that time
 	status   Status
 	counts   Counts
 }
@@ -62,15 +69,21 @@ type contact struct {
 	heardAt  time.Duration // or when this primary first had reason to call
 	answer   *Answer       // nil if the last call failed
 	failure  error
+
+	// gainedAt is when Answer.Gains became gains, or the spare was last found without a seat of this group's.
+	gains    uint64
+	gainedAt time.Duration
+	stuck    bool // it has lost a seat by gaining nothing, so any other goes first
 }
 
-// freshness follows a replica's revocations, each of which means that a new machine is coming.
+// freshness follows a replica's work, and its revocations, each of which means that a new machine is coming.
 type freshness struct {
 	revokedBefore uint64
 	awaited       bool
 	since         time.Duration
-	// unwellSince is when this primary last found the replica present or silent.
-	unwellSince time.Duration
+	// idle is for how long it has been heard, in a group with a primary, since it was last present or changed its Member.Done.
+	idle time.Duration
+	done uint64
 }
 
 // A Dispatch is a call that the host is to make. It reports the outcome through Hear, whatever that is.
@@ -119,7 +132,8 @@ func (h *Healer) Tick(now time.Duration) []Dispatch {
 		return nil
 	}
 	v := h.log.View()
-	h.watchRevocations(now, &v)
+	h.watchMembers(now, &v)
+	h.tickedAt, h.bytes = now, v.Bytes
 	h.status.Rebuild, h.status.Waits = nil, nil
 	if !v.Leads {
 		h.contacts = nil
@@ -138,20 +152,27 @@ func (h *Healer) Tick(now time.Duration) []Dispatch {
 	return h.dispatch(now, &v, seat, claimed)
 }
 
-func (h *Healer) watchRevocations(now time.Duration, v *View) {
+func (h *Healer) watchMembers(now time.Duration, v *View) {
 	for i, m := range v.Members {
 		if i == len(h.fresh) {
-			h.fresh = append(h.fresh, freshness{revokedBefore: m.RevokedBefore, unwellSince: now})
+			h.fresh = append(h.fresh, freshness{revokedBefore: m.RevokedBefore})
 		}
 		if f := &h.fresh[i]; f.revokedBefore != m.RevokedBefore {
-			*f = freshness{m.RevokedBefore, true, now, now}
+			*f = freshness{revokedBefore: m.RevokedBefore, awaited: true, since: now}
 		} else if m.Present || now-f.since >= h.atLeastDelay(grace) {
 			f.awaited = false
 		}
-		if !v.Leads || m.Present || m.Away > 0 {
-			h.fresh[i].unwellSince = now
+		if f := &h.fresh[i]; m.Present || m.Done != f.done {
+			f.idle, f.done = 0, m.Done
+		} else if v.Governed && m.Away == 0 {
+			f.idle += min(now-h.tickedAt, 2*h.config.Period) // the rest is a pause of this process
 		}
 	}
+}
+
+// isUseless reports whether a replica has long been heard without doing any work, as when its disk hangs or only a clone of it runs.
+func (h *Healer) isUseless(v *View, index int) bool {
+	return v.Members[index].Away == 0 && h.fresh[index].idle >= h.atLeastDelay(grace)
 }
 
 func (h *Healer) atLeastDelay(periods int) time.Duration {
@@ -165,7 +186,7 @@ func (h *Healer) keepContacts(now time.Duration) {
 		c := h.contacts[s.Name]
 		switch {
 		case c == nil && s.Available():
-			kept[s.Name] = &contact{heardAt: now, calledAt: now - idleEvery*h.config.Period}
+			kept[s.Name] = &contact{heardAt: now, gainedAt: now, calledAt: now - idleEvery*h.config.Period}
 		case c != nil && (s.Available() || s.Seated == nil && c.answer != nil && c.answer.Holds != nil):
 			kept[s.Name] = c
 		}
@@ -185,7 +206,7 @@ func (h *Healer) pursue(now time.Duration, v *View, seat Seat) {
 		why = "the spare is unfit: " + c.answer.Unfit
 	case c.answer == nil || c.answer.Holds == nil:
 	case *c.answer.Holds == seat.Key:
-		h.status.Rebuild.Doing = c.answer.Doing
+		h.status.Rebuild.Doing, why = c.answer.Doing, h.impatience(now, v, seat)
 	case !h.isOver(seat.Spare, *c.answer.Holds):
 		why = "the spare has gone to " + c.answer.Holds.Replica
 	}
@@ -193,6 +214,21 @@ func (h *Healer) pursue(now time.Duration, v *View, seat Seat) {
 		seat.Stage, seat.Why = CalledOff, why
 		h.decide(v, seat, func(error) {}) // the next tick tries again
 	}
+}
+
+// impatience returns why a spare that holds its seat should give way to another, or "". A slow one is better than none.
+func (h *Healer) impatience(now time.Duration, v *View, seat Seat) string {
+	c := h.contacts[seat.Spare]
+	if now-c.gainedAt < h.atLeastDelay(stuckAfter) {
+		return ""
+	}
+	const why = "the spare has ceased to gain on the log"
+	if others := h.answering(now, h.config.candidates(v, &h.facts, seat.Index)); len(others) > 0 && !h.contacts[others[0].Name].stuck {
+		c.stuck = true
+		return why
+	}
+	h.status.Waits = append(h.status.Waits, Wait{seat.Replica, HoldNoSpare, why + ", and no better one is free"})
+	return ""
 }
 
 // objection returns why a seat should not take over, or "".
@@ -221,23 +257,32 @@ func (h *Healer) isOver(spare string, held Key) bool {
 	return h.Seat(held.Replica).Since >= held.Since && !h.facts.Wants(spare, held)
 }
 
-// review says of each replica that is away why it waits, and begins a rebuild if one is due. It returns the spares that the group claims.
+// review says of each replica that is away or useless why it waits, and begins a rebuild if one is due. It returns the spares that the group claims.
+// The useless go first: until they are fenced, no spare could take over from another replica.
 func (h *Healer) review(now time.Duration, v *View, underWay *Seat) (claimed map[string]bool) {
 	claimed, busy := map[string]bool{}, underWay != nil
+	var useless, away []int
 	for i, m := range v.Members {
-		if hold, _ := forbids(v, &h.facts, i); hold == "" && now-h.fresh[i].unwellSince >= h.atLeastDelay(grace) {
-			h.status.Waits = append(h.status.Waits, Wait{m.Name, HoldUnwell, "it is heard, and does not rejoin; unless it is catching up, stop it and any copy of it, and it will be rebuilt"})
+		switch {
+		case m.Present || underWay != nil && underWay.Index == i:
+		case h.isUseless(v, i):
+			useless = append(useless, i)
+		case m.Away > 0:
+			away = append(away, i)
 		}
-		if m.Present || m.Away == 0 || underWay != nil && underWay.Index == i {
-			continue
-		}
+	}
+	for _, i := range append(useless, away...) {
+		m := v.Members[i]
 		hold, why := h.holdOf(v, i)
 		if hold == "" {
 			spares := h.answering(now, h.config.candidates(v, &h.facts, i))
 			hold, why = h.shortage(v, i, spares)
-			if hold == "" && busy {
+			switch {
+			case underWay != nil && m.Away == 0 && !m.Fenced:
+				hold, why = HoldUnwell, "it is heard and does no work, which holds up the rebuild of "+underWay.Replica+"; stop it and any copy of it"
+			case hold == "" && busy:
 				hold, why = HoldTurn, "the group rebuilds one replica at a time"
-			} else if hold == "" {
+			case hold == "":
 				hold, why, busy = HoldTurn, "it is choosing a spare", true
 				h.begin(v, i, spares, claimed)
 			}
@@ -247,14 +292,20 @@ func (h *Healer) review(now time.Duration, v *View, underWay *Seat) (claimed map
 	return claimed
 }
 
-// holdOf returns what keeps a replica that is away from being due.
+// holdOf returns what keeps a replica that is away or useless from being due.
 func (h *Healer) holdOf(v *View, index int) (Hold, string) {
 	m, after := v.Members[index], h.facts.After
+	if onlySeatsArePresent(v, &h.facts) { // it may refuse them all, however well the network works
+		m.Unreached = math.MaxInt64
+	}
 	switch hold, why := forbids(v, &h.facts, index); {
 	case hold != "":
 		return hold, why
 	case h.fresh[index].awaited:
 		return HoldDelay, "its new machine has yet to be heard"
+	case m.Away == 0 && !m.Heard:
+		return HoldNetwork, "other replicas hear it and the primary does not, so look at the network between them, or stop it, and it will be rebuilt"
+	case m.Away == 0:
 	case m.Away >= min(after, patience*h.config.Period) && m.Unreached < claimLife*h.config.Period:
 		return HoldNetwork, "edges reach it and the other replicas do not, so look at its log and at the network between them, or stop it, and it will be rebuilt"
 	case min(m.Away, m.Unreached) < after:
@@ -263,7 +314,7 @@ func (h *Healer) holdOf(v *View, index int) (Hold, string) {
 	return "", ""
 }
 
-// answering keeps the spares that have lately said that they are free, or have yet to be asked.
+// answering keeps the spares that have lately said that they are free, or have yet to be asked. It keeps those that were stuck only if all were.
 func (h *Healer) answering(now time.Duration, spares []Spare) (free []Spare) {
 	for _, s := range spares {
 		c := h.contacts[s.Name]
@@ -273,6 +324,9 @@ func (h *Healer) answering(now time.Duration, spares []Spare) (free []Spare) {
 		if c.failure == nil && (c.answer == nil || c.answer.Holds == nil && c.answer.Unfit == "") {
 			free = append(free, s)
 		}
+	}
+	if sound := slices.DeleteFunc(slices.Clone(free), func(s Spare) bool { return h.contacts[s.Name].stuck }); len(sound) > 0 {
+		return sound
 	}
 	return free
 }
@@ -284,7 +338,10 @@ func (h *Healer) shortage(v *View, index int, free []Spare) (Hold, string) {
 	case sitesAreFull(v, &h.facts, index):
 		return HoldSites, "the sites that still work have all the replicas that they may, so it waits for its own, or for a spare there"
 	}
-	return HoldNoSpare, "no spare that answers is free, and on a host and in a site that may take it"
+	if slices.ContainsFunc(h.facts.Spares, func(s Spare) bool { state, _ := h.contacts[s.Name].describe(); return s.Available() && state == Free }) {
+		return HoldNoSpare, "none of the free spares may take it, by the rules for hosts and sites or by a pause"
+	}
+	return HoldNoSpare, "no spare is free"
 }
 
 // begin claims some spares, and logs a seat for the best of them that has gone to this group.
@@ -298,6 +355,9 @@ func (h *Healer) begin(v *View, index int, spares []Spare, claimed map[string]bo
 			a.Yours = false
 			since := max(uint64(v.Date.UnixNano()), max(h.facts.Seats[m.Name].Since, m.Arrived, m.RevokedBefore)+1)
 			why := fmt.Sprintf("it has been away for %v", m.Away.Truncate(time.Second))
+			if m.Away == 0 {
+				why = fmt.Sprintf("it has been heard for %v, and has done no work", h.fresh[index].idle.Truncate(time.Second))
+			}
 			h.decide(v, Seat{h.Key(m.Name, since), index, m.Host, s.Name, s.Host, Copying, why}, func(error) {})
 			return
 		}
@@ -365,7 +425,13 @@ func (h *Healer) Hear(now time.Duration, spare string, a Answer, failure error) 
 	if c == nil {
 		return
 	}
-	if c.calling, c.answer, c.failure = false, nil, failure; failure == nil {
-		c.answer, c.heardAt = &a, now
+	if c.calling, c.answer, c.failure = false, nil, failure; failure != nil {
+		return
+	}
+	if c.answer, c.heardAt = &a, now; a.Gains != c.gains || a.Holds == nil || a.Holds.Group != h.config.Group {
+		c.gains, c.gainedAt = a.Gains, now
+	}
+	if a.Budget != 0 && a.Budget < h.bytes {
+		a.Unfit = cmp.Or(a.Unfit, "its disk budget is below the size of the group's data")
 	}
 }

@@ -12,8 +12,9 @@ import (
 
 // A NodeLog is the Log of a running replica. Its methods are called as the node's are, one at a time.
 type NodeLog struct {
-	Node  *replica.Node
-	Index int
+	Node   *replica.Node
+	Index  int
+	Budget int64 // of its disk
 	// Locate returns a Member with what only the node's host knows: its Name, Host, Unreached, Moving and Arrived.
 	Locate func(index int) Member
 	// Decided is told of each decision that this replica has logged, once that is applied.
@@ -30,9 +31,11 @@ func (l NodeLog) Directory() directory.Directory {
 func (l NodeLog) View() View {
 	status := l.Node.Status()
 	v := View{Self: l.Index, Leads: status.IsPrimary && l.Node.Format().Has(rule.Spares), Date: l.Node.Date(), Changing: l.Node.Lineups().Next.Number != 0}
+	v.Governed, v.Bytes = status.Primary >= 0, min(status.DiskUsed, l.Budget)
 	for i, peer := range status.Peers {
 		m := l.Locate(i)
-		m.Present = i == l.Index || peer.Live && peer.Member && !status.Excused.Has(i)
+		m.Present = i == l.Index || peer.Live && peer.Member && !peer.Stalled && !status.Excused.Has(i)
+		m.Heard, m.Done, m.Fenced = peer.Live, uint64(peer.Done), status.Excused.Has(i)
 		if !peer.Live { // Away is as of the node's last tick
 			m.Away = peer.Away
 		}

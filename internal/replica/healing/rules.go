@@ -10,10 +10,14 @@ import (
 // A View is a group as one of its replicas sees it now.
 type View struct {
 	// Leads says that the replica is the primary, has applied every entry of earlier views, and logs in a format that all nodes which know of spares have.
-	Leads   bool
-	Self    int
-	Date    time.Time
-	Members []Member
+	Leads bool
+	// Governed says that the replica knows of a primary that works.
+	Governed bool
+	Self     int
+	Date     time.Time
+	Members  []Member
+	// Bytes is what the replica's data takes of its disk budget.
+	Bytes int64
 	// Changing says that an operator is resizing or splitting the group.
 	Changing bool
 }
@@ -25,6 +29,11 @@ type Member struct {
 	// Away is for how long the group has worked while no replica heard this one. Unreached is for how long no edge has reached it in spite of that.
 	Away, Unreached time.Duration
 	Present         bool // it takes part in the group's work
+	// Heard says that this replica itself hears it. Done is how far it has synced and applied the log, by its last beat.
+	Heard bool
+	Done  uint64
+	// Fenced says that the group does without it, so no take-over waits for it.
+	Fenced bool
 	// Moving says that an operator's move of it is under way.
 	Moving bool
 	// Arrived is the date of its latest move or seat, and RevokedBefore that of its name's revocation. Either may be 0.
@@ -42,7 +51,7 @@ func (v *View) margin() int {
 	return margin
 }
 
-// A Hold is why a replica that is away is not being rebuilt.
+// A Hold is why a replica that is away, or has long done no work, is not being rebuilt.
 type Hold string
 
 // The holds. Only the last three need a person.
@@ -51,8 +60,8 @@ const (
 	HoldTurn     Hold = "turn" // another replica goes first, or a spare has yet to answer
 	HoldPause    Hold = "pause"
 	HoldOperator Hold = "operator"
-	HoldSites    Hold = "sites" // every site that could take it is away, so the group is as well placed as it can be
-	HoldUnwell   Hold = "unwell"
+	HoldSites    Hold = "sites"  // every site that could take it is away, so the group is as well placed as it can be
+	HoldUnwell   Hold = "unwell" // it does no work, and another's rebuild cannot end until it is fenced
 	HoldNetwork  Hold = "network"
 	HoldNoSpare  Hold = "no_spare"
 )
@@ -130,6 +139,15 @@ func (c *Config) candidates(v *View, f *Facts, index int) (spares []Spare) {
 	}
 	slices.SortStableFunc(spares, func(a, b Spare) int { return cmp.Or(distance(a)-distance(b), left[b.Host]-left[a.Host]) })
 	return spares
+}
+
+// onlySeatsArePresent reports whether every replica that works runs on a spare. One that has missed all those rebuilds can believe none of them.
+func onlySeatsArePresent(v *View, f *Facts) bool {
+	return !slices.ContainsFunc(v.Members, func(m Member) bool {
+		return m.Present && !slices.ContainsFunc(f.Spares, func(s Spare) bool {
+			return s.Seated != nil && s.Seated.Replica == m.Name && s.Seated.Since == m.Arrived
+		})
+	})
 }
 
 // bestSource returns a backup that is present, in a host's own site if there is one. The primary's network is the group's scarcest.

@@ -117,6 +117,7 @@ func (f *Follower) copyHistory(ctx context.Context, keep vsr.Op) error {
 			entries = entries[:min(vsr.Op(len(entries)), last-first+1)]
 			first += vsr.Op(len(entries))
 			err := f.Disk.Fill(entries)
+			f.lacks(1 + last + 1 - first + state.Applied - min(state.Applied, f.held.Head.Op))
 			if errors.Is(err, vsr.ErrMissing) {
 				err = otherHistory(entries[0].Op)
 			}
@@ -198,6 +199,7 @@ func (f *Follower) extend(entries []vsr.Entry, state State, add appender) (more 
 	if f.linked = true; err != nil || f.held.Head != head || head.Op >= state.Applied {
 		return false, err
 	}
+	f.lacks(state.Applied - head.Op)
 	f.Tell(fmt.Sprintf("copying the log: entry %d of %d", head.Op, state.Applied))
 	return true, nil
 }

@@ -77,6 +77,8 @@ type Follower struct {
 	Dial func(ctx context.Context, replica int, address string) (net.Conn, error)
 	// Tell is given a phrase whenever there is news, such as "copying the log".
 	Tell func(doing string)
+	// Gained, if it is set, is called when the copy lacks fewer entries than ever before, and whenever its node has applied them all.
+	Gained func()
 
 	haste   haste
 	held    vsr.Recovered
@@ -88,6 +90,7 @@ type Follower struct {
 	linked  bool      // it has appended entries, so its log is of the sources' history
 	paced   bool      // this try has copied some of a checkpoint
 	hurry   int       // how often the pace of checkpoints has been doubled
+	least   vsr.Op    // one more than the fewest entries that it has lacked, or 0
 	due     time.Time // when the pace allows the piece after those that it has taken
 }
 
@@ -143,6 +146,14 @@ func (f *Follower) Follow(ctx context.Context, node Node) error {
 		}
 		return 0, err
 	})
+}
+
+// lacks notes how many entries are yet to be copied or applied.
+func (f *Follower) lacks(entries vsr.Op) {
+	if f.Gained != nil && (f.least == 0 || entries+1 < f.least || entries == 0) {
+		f.least = entries + 1
+		f.Gained()
+	}
 }
 
 // feed gives a node a piece, and waits while its disk is behind. Fetching the rest again would count against the pace twice.

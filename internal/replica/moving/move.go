@@ -33,7 +33,7 @@ func (m Move) pursue(ctx context.Context, f *Follower, node Node) (time.Duration
 		f.Tell("applying the log")
 		return 0, nil
 	}
-	if f.primary < 0 {
+	if f.lacks(0); f.primary < 0 {
 		f.nextSource()
 		return 0, setback{errors.New("the group has no primary")}
 	}

@@ -39,7 +39,7 @@ func newHealer(s *server) *healer {
 	h, cfg := &healer{server: s, spares: map[string]admin.Node{}}, s.config
 	h.core = healing.New(healing.Config{
 		Cluster: cfg.Cluster.String(), History: cfg.History().String(), Group: cfg.Group().Index, Lineup: int(s.lineup()), SameMachine: config.SameMachine,
-	}, healing.NodeLog{Node: s.node, Index: cfg.Index, Locate: h.locate, Decided: h.logDecision})
+	}, healing.NodeLog{Node: s.node, Index: cfg.Index, Budget: int64(cfg.DiskBudget), Locate: h.locate, Decided: h.logDecision})
 	return h
 }
 

@@ -32,8 +32,16 @@ func (s *server) mover(disk vsr.Disk, found vsr.Recovered) *moving.Follower {
 	f.Dial = s.dialPeerAsFollower
 	if seat := s.config.Seat; seat != nil {
 		f.Home, f.Roams, f.QuietRate = int(seat.Source)%s.book.Len(), true, quietRebuildRate
+		f.Gained = func() { s.opening.gains.Add(1) }
 	}
 	return f
+}
+
+// Progress is how far a replica has got that has yet to take over.
+type Progress struct {
+	Doing string
+	Full  bool   // its file system is
+	Gains uint64 // as in healing.Answer
 }
 
 // acceptProbes hangs up on all who connect to the peers' port, until stop. That shows the primary that it can reach this machine.
@@ -46,7 +54,9 @@ func (s *server) acceptProbes(ctx context.Context) (stop func(), err error) {
 	var accepting sync.WaitGroup
 	accepting.Go(func() {
 		if s.options.WhileMoving != nil {
-			s.options.WhileMoving(ctx, listener, func() (string, bool) { return s.opening.describe(), s.opening.spaceless.Load() > 0 })
+			s.options.WhileMoving(ctx, listener, func() Progress {
+				return Progress{s.opening.describe(), s.opening.spaceless.Load() > 0, s.opening.gains.Load()}
+			})
 			return
 		}
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {

@@ -25,6 +25,7 @@ type opening struct {
 	checked, total atomic.Int64
 	spaceless      atomic.Int32           // how many writes wait for space
 	moving         atomic.Pointer[string] // what a replica that is moving here is doing
+	gains          atomic.Uint64          // see moving.Follower.Gained
 }
 
 func (o *opening) describe() string {

@@ -49,8 +49,8 @@ const (
 // Options are what a replica's folder does not say. All may be left zero.
 type Options struct {
 	Logger *slog.Logger
-	// WhileMoving, if it is set, serves the peers' port until ctx ends, while the replica has yet to take over. doing says how far that is, and whether its file system is full.
-	WhileMoving func(ctx context.Context, peers net.Listener, doing func() (what string, full bool))
+	// WhileMoving, if it is set, serves the peers' port until ctx ends, while the replica has yet to take over.
+	WhileMoving func(ctx context.Context, peers net.Listener, progress func() Progress)
 
 	// These let a drill come between the replica and the world.
 	FS       vfs.FS

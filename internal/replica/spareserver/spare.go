@@ -85,7 +85,9 @@ func (s *spare) wait(ctx context.Context) error {
 	}
 	s.log.Info("waiting as a spare", "peer_address", peers.Addr().String())
 	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return s.answerPrimaries(ctx, peers, func() (string, bool) { return "", false }) })
+	tasks.Go(func() error {
+		return s.answerPrimaries(ctx, peers, func() replicaserver.Progress { return replicaserver.Progress{} })
+	})
 	tasks.Go(func() error {
 		return s.answer(ctx, operators, pki.RoleAdmin, admin.PathCertificate, handle(func(_ pki.Identity, r config.Renewal) (struct{}, error) {
 			return struct{}{}, r.GiveTo(own)
@@ -107,8 +109,8 @@ func (s *spare) serve(ctx context.Context, replica config.Replica, run RunFunc) 
 		Replica: replica.Credential.Name, Group: replica.Group().Index, History: replica.History().String(),
 		Lineup: replica.Credential.Lineup, Since: replica.Residence().Since,
 	}
-	err := run(ctx, replica, replicaserver.Options{WhileMoving: func(ctx context.Context, peers net.Listener, doing func() (string, bool)) {
-		_ = s.answerPrimaries(ctx, peers, doing) // the replica closes the listener
+	err := run(ctx, replica, replicaserver.Options{WhileMoving: func(ctx context.Context, peers net.Listener, progress func() replicaserver.Progress) {
+		_ = s.answerPrimaries(ctx, peers, progress) // the replica closes the listener
 	}})
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -119,7 +121,7 @@ func (s *spare) serve(ctx context.Context, replica config.Replica, run RunFunc) 
 	return s.folder.Vacate()
 }
 
-func (s *spare) answerPrimaries(ctx context.Context, peers net.Listener, doing func() (what string, full bool)) error {
+func (s *spare) answerPrimaries(ctx context.Context, peers net.Listener, progress func() replicaserver.Progress) error {
 	return s.answer(ctx, peers, pki.RoleReplica, admin.PathSpare, handle(func(from pki.Identity, call admin.SpareCall) (healing.Answer, error) {
 		if own := s.folder.Credential.Name; call.Spare != own {
 			return healing.Answer{}, fmt.Errorf("%s answers there", own)
@@ -129,12 +131,12 @@ func (s *spare) answerPrimaries(ctx context.Context, peers net.Listener, doing f
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.offered = call.Replica
-		what, full := doing()
-		if full {
+		made := progress()
+		if made.Full {
 			s.desk.Fail(s.age.Elapsed(), "its file system was full")
 		}
 		a, err := s.desk.Answer(s.age.Elapsed(), call.Call, s)
-		a.Doing = what
+		a.Doing, a.Gains, a.Budget = made.Doing, made.Gains, int64(s.folder.DiskBudget)
 		return a, err
 	}))
 }

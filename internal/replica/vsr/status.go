@@ -71,9 +71,9 @@ type Status struct {
 
 // PeerStatus is what a replica knows of another. Its own entry is zero.
 type PeerStatus struct {
-	Live, Member, Differs bool
-	View                  View
-	Commit                Op
+	Live, Member, Differs, Stalled bool
+	View                           View
+	Commit, Done                   Op
 	// Away is for how long the group has worked while no replica in reach heard it, since this process started.
 	Away time.Duration
 }
@@ -87,7 +87,7 @@ func (r *Replica) Status() Status {
 	}
 	for i := range s.Peers {
 		p := &r.peers[i]
-		s.Peers[i] = PeerStatus{r.live(i), p.Member, r.digests.differs[i], p.View, p.Commit, r.fencer.away[i]}
+		s.Peers[i] = PeerStatus{r.live(i), p.Member, r.digests.differs[i], p.Stalled, p.View, p.Commit, p.Done, r.fencer.away[i]}
 	}
 	if r.writer.busy {
 		s.Writing = r.now - r.writer.started
