@@ -23,6 +23,7 @@ import (
 // scripted is a replica that says what the test tells it to.
 type scripted struct {
 	Backend
+	BackupBackend
 	mu       sync.Mutex
 	status   Status
 	frozen   bool
@@ -32,6 +33,7 @@ type scripted struct {
 	changes  []Change
 	giveWay  func(to int)
 	leave    error // its answer to a leave to start
+	store    error // its answer to a relisting
 }
 
 func (s *scripted) edit(change func(*scripted)) {

@@ -7,6 +7,9 @@ const (
 	quietPass   = "internal/replica/logread/archive.go"
 	volumeProof = "internal/archive/volume/proof.go"
 	topicsPart  = "internal/replica/topiclog/archive.go"
+
+	volumeReader  = "internal/archive/volume/reader.go"
+	archiveClient = "internal/ops/admin/archive.go"
 )
 
 var archiveBugs = []bug{
@@ -16,7 +19,7 @@ var archiveBugs = []bug{
 	{"archive: a volume is proved after a gap", volumeList, "l.proved == len(l.volumes) || !l.joins(l.proved, spent)", "l.proved == len(l.volumes)"},
 	{"archive: an offer raises the local floor", volumeList, "for i := l.proved - 1; i >= 0; i-- {", "for i := len(l.volumes) - 1; i >= 0; i-- {"},
 	{"archive: a second backup's volume of another log is taken", "internal/archive/volume/cover.go", "end[len(end)-1].Sum != of.Sum", "false"},
-	{"archive: a part of a volume gives the entries that follow it", "internal/archive/volume/reader.go", "last.Last > r.Last {", "false {"},
+	{"archive: a part of a volume gives the entries that follow it", volumeReader, "last.Last > r.Last {", "false {"},
 	{"archive: only what the disks have is claimed", archivist, "archived.Needs{Claims: state.Claims(store), ", "archived.Needs{"},
 	{"archive: an index that has yet to come has no records", coldLog, "s.Err = l.fail(v, err)", "s.Sparse = true"},
 	{"archive: a listener passes its prefix's oldest record", topicsPart, "min(through, n.oldest-1)", "min(through, n.oldest)"},

@@ -22,6 +22,21 @@ var unitBugs = map[bug][]string{
 	{"in place: the quick way overlooks a spilled voucher", "session/oneoff.go", " || t.spilled.Len() > 0", ""}:                                           quickWayTest,
 	{"in place: the quick way overlooks an empty session", "session/oneoff.go", " || m.latest != m.kept[0].id", ""}:                                       quickWayTest,
 
+	{"archive: a switch needs only two replicas that can read the store", archiveClient, "len(failures) > len(answers)/2", "len(failures) > len(answers)/2+1"}: unitTest(
+		"ops/admin", "TestASwitchOfTheArchiveNeeds"),
+	{"archive: a switch that begins by dropping a volume asks no replica", archiveClient, "	if at < 0 {", "	if at != 0 {"}: unitTest(
+		"ops/admin", "TestASwitchOfTheArchiveNeeds"),
+	{"archive: the error at a damaged block passes its neighbours", volumeReader, "errors.Is(err, blocks.ErrMissing) && ", "errors.Unwrap(err) != nil && "}: unitTest(
+		"replica/coldlog", "TestAnErrorPassesOnly"),
+	{"archive: the error at a lost table passes its whole volume", coldLog, "through = table.Through", "through = max(through, table.Through)"}: unitTest(
+		"replica/coldlog", "TestAnErrorPassesOnly"),
+	{"archive: damage outlasts a relisting in the same store", "internal/replica/coldlog/cache.go", "volumes[at] != *j.volume", "volumes[at].Store != j.store"}: unitTest(
+		"replica/coldlog", "TestDamageIsForgotten"),
+	{"archive: only a chain's entries are indexed again", "internal/backup/relist.go", "if on.group == v.Group && ", "if false && "}: unitTest(
+		"backup", "TestASwitchToTheArchivesOwnStore"),
+	{"archive: the listing is content with any copy of the entries", "internal/backup/listing.go", "group < len(read) && found != nil", "group < len(read) && false"}: unitTest(
+		"backup", "TestTheListingMisses"),
+
 	// A second rule refuses such a reader's first read, so only the words of the refusal change. groupBugs has a form that passes both.
 	{"groups: a choice among too few groups is not refused at once", edgeMerging, "case int(m.Count) != c.groupCount():", "case int(m.Count) > c.groupCount():"}: unitTest(
 		"edge", "TestAConsumerMustKnowOfEveryGroup"),
