@@ -137,4 +137,5 @@ The run with returning gateways ended before its audit: an edge dropped a write,
 4. **Holds** are never narrowed, and no command stores one again after a failure. The hidden `backup hold` does the work.
 5. **Discards.** At most 1,024 are remembered until the floor passes them, which may take a month. One more is refused with that reason, so no answer is wrong. A higher limit needs an index, since each read goes through the list.
 6. **A salvage across a hole,** by keeping the archive and copying only what lies between it and the hole.
-7. **The real backup process in the simulator.** A model plays it, with the product's volumes and rule of pruning. The real one has the seeded tests of `internal/backup`.
+7. **A second backup's volumes of two histories.** After a salvage their names may have the same ops. If one is then lost, a listing of that store takes the other for it. A restore or a switch does notice.
+8. **The real backup process in the simulator.** A model plays it, with the product's volumes and rule of pruning. The real one has the seeded tests of `internal/backup`.

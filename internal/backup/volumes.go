@@ -71,12 +71,13 @@ func (c *Copier) noteClaims(t *term, pulse *admin.Pulse) archived.Needs {
 		if c.impostor = own.Origin != "" && own.Origin != all.Origin; c.impostor {
 			own = archived.Needs{}
 		}
-		unknown := all.Bind(own.Proved...)
+		unknown := all.Bind(c.group, own.Proved...)
 		if unknown { // as after the store was set back
 			c.w.losses.suspect()
 		}
 		claimed, noted := all.Groups[c.group].Claim(vsr.Op(pulse.Op), claims), all.NoteArchived(proved)
-		if forgone := all.Newest(c.group).Head == vsr.Op(pulse.Op) && all.ForgoReleased(c.group, proved); unknown || claimed || noted || forgone {
+		inherited := all.Inherit(c.group)
+		if forgone := all.Newest(c.group).Head == vsr.Op(pulse.Op) && all.ForgoReleased(c.group, proved); unknown || claimed || noted || inherited || forgone {
 			t.changes++
 		}
 	})
@@ -92,7 +93,7 @@ func (c *Copier) noteClaims(t *term, pulse *admin.Pulse) archived.Needs {
 func (c *Copier) uncopied(t *term) (lacked archived.Claims) {
 	if elsewhere := c.elsewhere.Load(); elsewhere != nil {
 		t.look(func(all *catalog.Catalog) {
-			lacked = elsewhere.Without(all.Bound().Without(c.w.losses.entries()...)...)
+			lacked = elsewhere.Without(all.BoundFor(c.group).Without(c.w.losses.entries()...)...)
 		})
 	}
 	return lacked
@@ -201,7 +202,7 @@ func (t *term) putVolume(ctx context.Context, v chainVolume, group int) (volume.
 	entries := archived.Claim{Group: group, First: label.First, Last: label.Last}
 	t.w.losses.mended(entries)
 	t.look(func(all *catalog.Catalog) {
-		if ch := all.Chain(v.chain); ch != nil && ch.History == all.Newest(ch.Group).History && all.Bind(entries) {
+		if ch := all.Chain(v.chain); ch != nil && ch.History == all.Newest(ch.Group).History && all.Bind(ch.Group, entries) {
 			t.changes++
 		}
 	})

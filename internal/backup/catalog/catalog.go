@@ -70,7 +70,8 @@ type Group struct {
 	SpoiltRevoked   int `json:"spoilt_revoked,omitempty"`
 	// Archive is what its live state needs of this store, beside its newest chain.
 	Archive Claimed `json:"archive,omitzero"`
-	// Bound are the entries of its present history for which this store has been given volumes. Archived are those that replicas have read from volumes, in any store.
+	// Bound are the entries of its present history for which this store has been given volumes, inherited ones too.
+	// Archived are those that replicas have read from volumes, in any store.
 	Bound    archived.Claims `json:"bound,omitempty"`
 	Archived archived.Claims `json:"archived,omitempty"`
 }

@@ -47,14 +47,43 @@ func (c *Catalog) Bound() (bound archived.Claims) {
 	return bound
 }
 
-// Bind notes that the store has been given volumes of some entries, and reports whether that is news.
-func (c *Catalog) Bind(entries ...archived.Claim) (changed bool) {
-	for _, news := range archived.Claims(entries).Without(c.Bound()...) {
-		if news.Group < len(c.Groups) {
-			c.Groups[news.Group].Bound, changed = c.Groups[news.Group].Bound.With(news), true
+// shareHistory reports whether two groups' logs agree wherever a claim of one names the other. After a split they do, until either is salvaged.
+// A salvaged parent may give new entries the ops of those that its child has inherited.
+func (c *Catalog) shareHistory(a, b int) bool {
+	first, second := c.Newest(a), c.Newest(b)
+	return a == b || first != nil && second != nil && first.History == second.History
+}
+
+// BoundFor returns the entries of one group's log for which this store has been given volumes, by that group or by the ancestor that wrote them.
+func (c *Catalog) BoundFor(group int) archived.Claims {
+	bound := c.Groups[group].Bound
+	for writer := range group {
+		if c.shareHistory(writer, group) {
+			bound = bound.With(c.Groups[writer].Bound.Within(archived.Claim{Group: writer, First: 1})...)
 		}
 	}
+	return bound
+}
+
+// Bind notes that the store has been given volumes of some entries of a group's log, and reports whether that is news.
+func (c *Catalog) Bind(group int, entries ...archived.Claim) (changed bool) {
+	for _, news := range archived.Claims(entries).Without(c.BoundFor(group)...) {
+		if changed = true; news.Group < len(c.Groups) && c.shareHistory(news.Group, group) {
+			c.Groups[news.Group].Bound = c.Groups[news.Group].Bound.With(news)
+		}
+		c.Groups[group].Bound = c.Groups[group].Bound.With(news)
+	}
 	return changed
+}
+
+// Inherit has a group remember which of its claims its ancestors' volumes meet, so that their salvage costs it no copying. It reports whether that is news.
+func (c *Catalog) Inherit(group int) (changed bool) {
+	g := &c.Groups[group]
+	news := c.BoundFor(group).Within(g.Archive.Claims...).Without(g.Bound...)
+	if len(news) > 0 {
+		g.Bound = g.Bound.With(news...)
+	}
+	return len(news) > 0
 }
 
 // NoteArchived takes the entries that a group reads from the archive, and reports whether that is news.
@@ -97,7 +126,7 @@ func (c *Catalog) ForgetPruned(holds ...Hold) {
 func (c *Catalog) ForgoReleased(group int, still archived.Claims) (changed bool) {
 	ch := c.Newest(group)
 	for i := range ch.Bases {
-		if b := &ch.Bases[i]; b.Ready <= ch.Head && len(b.Archived.Without(c.Bound()...).Without(still...)) > 0 {
+		if b := &ch.Bases[i]; b.Ready <= ch.Head && len(b.Archived.Without(c.BoundFor(group)...).Without(still...)) > 0 {
 			b.Archived, b.WholeFrom, changed = b.Archived.Within(still...), ch.Through, true
 		}
 	}
@@ -111,7 +140,11 @@ func (c *Catalog) WholeTimes(sound archived.Claims, lost map[archived.Claim]time
 	for i := range whole.Chains {
 		for j := range whole.Chains[i].Bases {
 			b, group := &whole.Chains[i].Bases[j], whole.Chains[i].Group
-			if len(b.Archived.Without(sound...)) > 0 {
+			has := sound
+			if whole.Chains[i].History == c.Newest(group).History { // names do not tell the volumes of two histories apart
+				has = sound.Within(c.BoundFor(group)...)
+			}
+			if len(b.Archived.Without(has...)) > 0 {
 				b.lacking = Spans{{always, never}}
 			}
 			b.lacking = b.lacking.With(Span{always, b.WholeFrom.Add(-time.Millisecond)})

@@ -32,6 +32,10 @@ var unitBugs = map[bug][]string{
 		"replica/coldlog", "TestAnErrorPassesOnly"),
 	{"archive: damage outlasts a relisting in the same store", "internal/replica/coldlog/cache.go", "volumes[at] != *j.volume", "volumes[at].Store != j.store"}: unitTest(
 		"replica/coldlog", "TestDamageIsForgotten"),
+	{"archive: a salvaged parent's volumes stand for its child's", "internal/backup/catalog/claims.go", " && first.History == second.History", ""}: unitTest(
+		"backup/catalog", "TestAVolumeOfASalvagedParent"),
+	{"archive: verify goes by names after a salvage", "internal/backup/catalog/claims.go", "has = sound.Within(c.BoundFor(group)...)", "has = sound.With()"}: unitTest(
+		"backup/catalog", "TestAVolumeOfASalvagedParent"),
 	{"archive: only a chain's entries are indexed again", "internal/backup/relist.go", "if on.group == v.Group && ", "if false && "}: unitTest(
 		"backup", "TestASwitchToTheArchivesOwnStore"),
 	{"archive: the listing is content with any copy of the entries", "internal/backup/listing.go", "group < len(read) && found != nil", "group < len(read) && false"}: unitTest(
