@@ -139,3 +139,29 @@ The run with returning gateways ended before its audit: an edge dropped a write,
 6. **A salvage across a hole,** by keeping the archive and copying only what lies between it and the hole.
 7. **A second backup's volumes of two histories.** After a salvage their names may have the same ops. If one is then lost, a listing of that store takes the other for it. A restore or a switch does notice.
 8. **The real backup process in the simulator.** A model plays it, with the product's volumes and rule of pruning. The real one has the seeded tests of `internal/backup`.
+
+## The rules as built
+
+### From the disks to the store, and back
+
+1. The backup stores a volume, and the primary logs an **offer** with its label. The label has the head's key, so every replica, child and successor gets the keys with the state.
+2. Each replica reads the next volume's head, and says so in its beats.
+3. When unread records hold that stretch and are too many to [keep](../docs/reference/reading.md#kept-records), the primary reads the whole volume back. It checks the hash chain against its own log, and the index against the entries.
+4. If a majority has read the head, it logs the **proof**, which raises the local floor. A volume that fails is dropped, and the backup copies that stretch again under new names.
+
+The local floor stays behind the last sweep of the topics. So the ledger knows where each prefix's archived records lie, and the longest gaps between them. A listener that has had those passes the archive without a request.
+
+### Other backups
+
+Every backup keeps volumes of the archived entries, and copies those that it lacks through a replica. Its volumes end at other entries than the archive's, so a label may stand for a part of one.
+A **relisting** replaces one proved volume by such parts. `restore`, `promote` and `archive switch` find them by listing the store, and follow the hash chain back from the old label's sum, reading each part's first and last block. Where the store has the entries and no sound volume of them, they store a new one.
+The daily listing and `archive switch` read the table of each volume that replicas use, and look for the very objects that it names.
+
+### Reading
+
+No pass waits for the store. It reads from a cache of 256 MiB, and ends at the first part that is lacking. Its read is parked while that is fetched, for up to half a second, and is then answered `unfetched`, upon which the edge asks again. A feed never begins in the archive.
+
+After each pass the replica fetches ahead: a wide reader's next stripes, or the blocks that the index names for a narrow one. Edges read each stripe at one backup, so only that one fetches it. A parked read holds the parts that it has gathered, so nothing can evict those.
+Each store has its own 64 requests. Narrow readers go first, and neither kind may take over three quarters.
+
+An edge tells a consumer `damaged` once two current replicas have said so.

@@ -71,3 +71,29 @@ We tried making no seat soon after the date had jumped ahead. The simulator's or
 - A new primary forgets which spares [were stuck](bugs/useless-spare-held-up-healing.md), and begins their time again.
 - A spare that was copying when its group was salvaged stays taken.
 - The planned drills ran as process tests on loopback, with cut links injected. In the built-in drill, spares can be killed but take no other fault.
+
+## The rules as built
+
+### Seats and identity
+
+A **seat** is one attempt to rebuild a replica: a fact in the directory, which only that replica's group writes. It has a date, above that of every earlier seat, move and revocation of the replica.
+
+| stage | entry | then |
+|---|---|---|
+| `copying` | The fact. | The primary keeps offering the seat. The spare saves it with one rename, and refuses all others. Replicas lend their log only for a seat that the log has. |
+| `seated` | The fact, the spare's fact, and the revocation of the replica's name before the seat's date. | Each replica that applies it puts the spare's addresses in its book, and passes that to peers and edges. |
+| `called_off` | The fact. | The primary tells the spare, which deletes its copy. |
+
+A primary logs one decision at a time, and a new primary decides only once it has applied the earlier views' entries. So no seat reaches both ends, and even a deposed primary's word that one is called off is true.
+
+Primaries call each free spare every 2 s, and twice a second while a replica is away. A spare goes to a group that has claimed it for 1.5 s, if no needier one claims it. A group that loses a race calls its seat off.
+
+A replica that is heard is judged by its beats. It does no work while it is no member or its disk has stalled, and what it has synced and applied stays the same. A spare is judged by whether its copy lacks fewer entries than ever before.
+
+### Identity
+
+The authority signs a spare's name and addresses, with a role that no link accepts. A seated spare adds a self-signed certificate that names the replica and the seat's date, and stands for that replica's certificate.
+
+A replica or edge believes that claim only if its book has the replica at the spare's certified address, with that date. It never learns that from the spare. So a revoked replica that offers a spare a forged seat gains no vote.
+Operators' commands and backups believe it if their `cluster.toml`, an edge or a replica that they believe has moved that replica to the spare's certified address. If only spares answer, most of the group must agree, each from a machine of its own.
+Another group believes a seated primary's messages unless its directory contradicts them, since the edge that carried them has checked the seat.
