@@ -153,11 +153,24 @@ func (g *goingBack) checkNothingReleased(first, later reading) {
 		}
 	}
 	for _, commit := range slices.Sorted(maps.Keys(first.records)) {
-		same := g.parent.between(nil, commit-1, commit)
-		if _, has := later.records[commit]; !has && (commit > first.floor || len(same) != 1 || !same[0].read) {
+		if _, has := later.records[commit]; !has && (commit > first.floor || !g.parentHadRead(first.records[commit])) {
 			g.w.failf("O13: a successor has lost record %d from before its salvage, though the restore is unfinished", commit)
 		}
 	}
+}
+
+// parentHadRead reports whether the parent was free to release a record. A fleet command's is read once its valve has confirmed it.
+func (g *goingBack) parentHadRead(r wire.Record) bool {
+	if !g.w.controlRoom.has(r.Commit) {
+		same := g.parent.between(nil, r.Commit-1, r.Commit)
+		return len(same) == 1 && same[0].read
+	}
+	for _, c := range g.parent.reference.Consumers()() {
+		if c.Name == valvePosition && bytes.HasPrefix(r.Topic, []byte(c.Prefix)) && c.Position >= r.Commit {
+			return true
+		}
+	}
+	return false
 }
 
 func (w *World) primaryLineage() broker.Lineage {
