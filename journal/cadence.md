@@ -71,7 +71,7 @@ While all senders are patient, the datagram door reads its sockets up to 3 ms ap
 The primary's wait ends at its next event, which is at most 5 ms later. An edge follows its 4,096 most frequent senders, in 64 KiB.
 
 An edge with about 2,000 to 70,000 writes a second for one group, all from the first row, sends them in **turns**, 6.5 to 8 ms apart, and its door reads just before each. The primary makes one entry of a turn from every such edge, and waits up to 9 ms after an edge's last.
-It tells those that came early, which put their next turns off. So they come together, and a write waits only at its edge. [The journal](cadence.md) has the measurements.
+It tells those that came early, which put their next turns off. So they come together, and a write waits only at its edge.
 
 A grant also sets a **pace**: a busy edge leaves 0.2 ms for every connected edge between small batches, and at most a quarter of the trip aimed for. With under five edges there is no pause.
 

@@ -132,4 +132,4 @@ Each core of an edge is also behind one lock. Its doors decrypt, parse and verif
 The datagram door has a socket for each processor, beside [one for priority credentials](../docs/internals/edges.md#who-first). One goroutine reads the former until it falls behind. Then each socket has its own reader, and those queue their batches for one goroutine, so that none waits for the lock.
 
 An edge runs on one of Go's processors while that keeps up, since waking threads would cost it half as much again. It takes all of `GOMAXPROCS` when it is over 85% busy (half that if writers are in a hurry), or requests have queued for 20 ms, or it has over 256 MiB of heap to scan. That is `internal/base/procs`.
-So its frequent calls must not hold a thread: they wait in Go's poller, and so do its timers. An edge without work ticks every 50 ms, and not every 10. [The journal](few-processors.md) has the measurements.
+So its frequent calls must not hold a thread: they wait in Go's poller, and so do its timers. An edge without work ticks every 50 ms, and not every 10.

@@ -101,7 +101,7 @@ Each test says whether its edge is sound, and every replica tells the other edge
 Otherwise it keeps them, and the primary gives way if no edge reaches it.
 
 Such an edge is not ready, ignores gateways' pings, says `CutOff` in place of `Held`, leaves the list of Kafka brokers, and dismisses clients that wait. It still passes their requests on, for the sake of those that have no other edge.
-Once no padded test has come back for 3 s, it drops datagrams too, as an edge without a primary does. [The journal](half-working-paths.md) has the figures.
+Once no padded test has come back for 3 s, it drops datagrams too, as an edge without a primary does.
 
 ### Dismissing clients
 

@@ -81,7 +81,7 @@ If the answer is lost, or the edge dies, its gateway repeats after two to three 
 A datagram that waits for 50 ms gets two replies: `Held`, and then its answer. So a standing queue doubles an edge's packets. If some are lost or late, their gateways send again, and the queue grows.
 
 A gateway also repeats what is held. So where a cohort's queue takes over 1.5 s, its gateways are told `retry_later` instead, with twice that time, and keep their places.
-Priority credentials are told no such time. Nor is anybody while the queue has stood still for 1 s, since a new primary may end the stall at any moment. [The journal](naming-the-wait.md) has the measurements.
+Priority credentials are told no such time. Nor is anybody while the queue has stood still for 1 s, since a new primary may end the stall at any moment.
 
 Once a full interface refuses a reply, all replies wait in one queue, of about 65,536:
 

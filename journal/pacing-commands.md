@@ -170,4 +170,4 @@ A gateway that has not been woken costs nothing, and one that has been woken and
 | Parts that wait | One that has waited 1 s, or exceeds 8 MiB of them, gets `retry_later`. |
 | Separate writes | While the queue is over 1 s, a credential that has wake-ups in it gets `retry_later`. |
 
-A sender is put off by the queue of its own edge. `harrowgate_edge_wake_ups_waiting` and `harrowgate_edge_wake_rate` show both. [The journal](pacing-commands.md) has the reasons and the figures.
+A sender is put off by the queue of its own edge. `harrowgate_edge_wake_ups_waiting` and `harrowgate_edge_wake_rate` show both.

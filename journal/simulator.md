@@ -317,6 +317,6 @@ The rest now name a unit test, since a catch by one rare seed is lost whenever t
 
 At `6b2b8fdf`, 29,327 new seeds ran, and one failed, by a mistake of the oracle. At `3062589a`, 24,117 ran with `-focus any,any`, and two failed.
 One of those gave a replaced worker a batch out of order, which is fixed. [One failure is still open](bugs/open-seeds.md), which is a delay.
-[The journal](simulator.md#the-sweep-of-050) has the earlier sweeps and each cause. A seed replays only at its own commit.
+ A seed replays only at its own commit.
 
 A planted bug counts as caught only if the same test or seed passes without it. At `78454474`, 418 of 420 were caught, by the stories, the first 1,500 seeds or a named unit test. A second run of its randomised test caught one more, and the last is now planted against a unit test that catches it.
