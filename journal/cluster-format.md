@@ -53,6 +53,23 @@ release wrote. `TestAReleasesFilesWorkAfterAStop` runs each release, stops it, a
 - Format 1 has no room for tags, so edges drop them. After the switch such a gateway was told that it had no tag, and would have sent everything again. It is now told "unknown".
 - A new cluster takes the format of its first primary without waiting. The simulator found that by upgrading a replica before the first entry. It is left so: start a new cluster on one version.
 
+## What format 7 changes
+
+- **Sessions.** In a full table, a registration with [a few writes that nothing follows](../docs/internals/sessions.md#one-off-writes) gets no slot. Receipts and tags are kept [in order of use](../docs/internals/sessions.md#receipts) only while their table is seven eighths full.
+- **Deadlines.** A group that comes straight from format 5 overlooks one jump of its clock when it judges a deadline over 7 days ahead.
+- **Retention.** `--max-size` [spares](../docs/reference/reading.md#retention) the records that a gateway has yet to read.
+- **Storage.** On a nearly full disk, all of a reader's commands are stored in [short frames](../docs/internals/storage.md#short-frames).
+- **Links.** Nodes and the Go client offer the TLS protocol `harrowgate/7`. A gateway needs only `harrowgate/5`.
+- **Fences.** A primary [fences](../docs/internals/replication.md#fences) silent replicas. Entries' headers and the meta record store that.
+- **Healing.** A primary [rebuilds lost replicas on spares](../docs/manual/heal.md).
+- **Backups.** A backup stores [each catalog under a new name](../docs/internals/backups.md#one-writer), and the log in [indexed blocks](../docs/internals/backups.md#volumes), so programs of 0.6.0 refuse it. An encrypted backup keeps its revocations under a [secret](../docs/reference/directory.md) that the group logs.
+- **The archive.** The replicated state lists the [archived volumes](../docs/internals/archive.md).
+- **Splits.** A split may move [all of group 0's gateways](../docs/manual/split.md#keep-group-0-for-commands). A salvage of any group of such a cluster is in format 7.
+- **Fleet commands.** A status request or a cancellation may [name the sender](../docs/reference/fleet-commands.md#whose-command-an-id-means). Over HTTPS, only the commit number of [a line of the response](../docs/reference/http.md#positions) confirms that a command arrived.
+- **MQTT.** A gateway's [ended subscription](../docs/reference/mqtt.md#what-a-subscription-holds) keeps its position while deleting it could repeat a command. A gateway may have 256, and a further filter is refused.
+- **Revocations.** They also cover [certificates from earlier versions](../docs/reference/security.md#revocation), whatever their dates.
+- **Kafka.** A consumer group forgets its [readers](../docs/reference/kafka.md#losses-restores-and-splits) at the switch, and its members join again.
+
 ## The rules of formats 4 to 6
 
 Each format's changes to the one before. A log in that format is still applied by these rules.
