@@ -92,6 +92,10 @@ func TestASwitchToTheArchivesOwnStoreMakesALostIndexAnew(t *testing.T) {
 			} else if lacked := s.switchToOwnStore(); lacked != "" || !s.readable() {
 				t.Fatalf("without %s the records stay out of reach: %s", name, lacked)
 			}
+			delete(s.w.store.objects, name) // as verify asks of a damaged one
+			if v, err := (&backup.Archive{Store: s.w.store, Keys: []age.Identity{s.key}}).Verify(t.Context()); err != nil || len(v.Faults) > 0 {
+				t.Fatalf("after %s was replaced, verify finds %q: %v", name, v.Faults, err)
+			}
 		}
 	}
 	if tried[true] < 4 || tried[false] < 4 {
