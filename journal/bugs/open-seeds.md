@@ -1,3 +1,9 @@
 # Seeds of the simulator that still fail
 
 With a site's fault forced on every seed, one run in 3,273 had no commit for 3.9 s. [Its primary had just been starved of processor time](../paths-between-replicas.md#when-the-fault-moves), so ordinary seeds may meet that too.
+
+Seed 840040749 at `78469861` is an ordinary one that does. Two replicas lost 60% of the packets sent to them, and nothing was committed for 2.38 s, where the oracle allows 2.2.
+
+- One sound replica had been starved 8 s before, so its timeout was still 0.75 s, and its paths seemed steady to it. The other two sound replicas saw stalls, and so left the election to it.
+- Its log was the oldest of the five, so it could not win. It stood three times, and the last candidacy lasted 0.66 s.
+- Not built: a replica should not count as able to lead while fewer than a quorum of those in reach have logs as old as its own. That changes every election, so it needs the forced runs of that page again.
