@@ -113,7 +113,7 @@ groups:
         for: 2m
         labels: {severity: ticket}
         annotations:
-          summary: "No other replica hears replica {{ $labels.replica }}, so it is fenced, and cannot stand in for one that fails."
+          summary: "Replica {{ $labels.replica }} is silent or stores nothing, so it is fenced, and cannot stand in for one that fails."
           runbook: Lost site
       - alert: HarrowgateNodeDown
         expr: up{job=~"harrowgate-.+"} == 0 or harrowgate_healthy == 0

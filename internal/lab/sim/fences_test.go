@@ -9,6 +9,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -72,6 +73,62 @@ func TestAGroupResumesWithoutItsExcusedReplicas(t *testing.T) {
 					}
 				})
 			})
+		}
+	}
+}
+
+func TestAGroupResumesWithoutASiteThatBeatsAndStoresNothing(t *testing.T) {
+	t.Parallel()
+	losing := func(f pathFault) func(*World, []*machine) {
+		return func(w *World, site []*machine) {
+			var indexes []int
+			each(site, func(m *machine) { indexes = append(indexes, m.index) })()
+			w.impairSite(f, indexes...)
+		}
+	}
+	for name, spoil := range map[string]func(w *World, site []*machine){
+		"large packets are lost both ways": losing(pathFault{large: true, in: true, out: true}),
+		"large packets are lost inward":    losing(pathFault{large: true, in: true}),
+		"its disks hang":                   func(w *World, site []*machine) { each(site, func(m *machine) { m.stalledTil = w.now + time.Hour })() },
+	} {
+		for _, shape := range []struct{ replicas, lost int }{{5, 2}, {3, 1}} {
+			t.Run(fmt.Sprint(name, shape), func(t *testing.T) {
+				t.Parallel()
+				p := planOf(shape.replicas)
+				p.VSR.FenceAfter = 2 * linkSilence // by when a stalled connection has been replaced
+				script(t, p, func(w *World, cast []*machine) {
+					rest, site := cast[:shape.replicas-shape.lost], cast[shape.replicas-shape.lost:]
+					spoil(w, site)
+					for _, restarted := range [][]*machine{rest[1:2], rest[:1], rest} {
+						w.commitLargeEntries(2 * p.VSR.FenceAfter)
+						w.expect(w.excuses(site), "the site was excused")
+						fences := w.Paths["fence: made"]
+						w.commitLargeEntries(2 * p.VSR.FenceAfter)
+						w.expect(w.excuses(site) && w.Paths["fence: made"] == fences, "the site stayed out")
+						cutPower(restarted)
+						w.expect(w.commitsWithin(2*time.Second) && w.excuses(site), "the group resumed without the site")
+					}
+					if w.network.site = nil; site[0].stalledTil > w.now {
+						cutPower(site) // which frees a simulated disk
+					}
+					w.until("the fence was lifted", func() bool { return !w.oracle.last.Fenced })
+					w.settle()
+				})
+			})
+		}
+	}
+}
+
+// commitLargeEntries keeps logging commands that do nothing, and do not fit a packet.
+func (w *World) commitLargeEntries(d time.Duration) {
+	for end := w.now + d; w.now < end; w.runFor(200 * ms) {
+		var commands []byte
+		count := 0
+		for ; len(commands) <= packetSize; count++ {
+			commands = broker.AppendEndSession(commands, "a-credential-that-nobody-has-with-a-long-name", 0)
+		}
+		if m := w.primary(); m != nil {
+			m.run(func() { m.node.Commit(commands, count, func(wire.Commit, error) {}) })
 		}
 	}
 }
@@ -311,6 +368,24 @@ func TestOnlyReplicasThatAWorkingGroupMissesAreFenced(t *testing.T) {
 				return primary != nil && to == primary.index && (from == (to+1)%5 || from == (to+2)%5)
 			}
 			w.runFor(10 * storyFence)
+		},
+		"those that get entries, and cannot send any": func(w *World, cast []*machine) {
+			w.impairSite(pathFault{large: true, out: true}, cast[3].index, cast[4].index)
+			w.longestCommitGap(10 * storyFence)
+			w.network.site = nil
+		},
+		"those that get entries only through other backups": func(w *World, _ []*machine) {
+			w.network.intercept = func(from, to int, m vsr.Message) bool {
+				primary := w.primary()
+				return primary != nil && from == primary.index && (to == (from+1)%5 || to == (from+2)%5) && m.Channel() != vsr.ChannelControl
+			}
+			w.longestCommitGap(10 * storyFence)
+		},
+		"those whose paths have stalled, and that fetch every entry": func(w *World, cast []*machine) {
+			w.network.intercept = func(_, to int, m vsr.Message) bool {
+				return m.Channel() == vsr.ChannelLog && (to == cast[3].index || to == cast[4].index)
+			}
+			w.longestCommitGap(10 * storyFence)
 		},
 		"one of five, soon": func(w *World, cast []*machine) {
 			cast[4].crash(true)

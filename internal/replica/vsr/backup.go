@@ -71,6 +71,9 @@ func (r *Replica) onPrimaryBeat(from int, m *Beat) {
 	if r.fencer.heed(me) {
 		r.renew()
 	}
+	if me.isFence() && (r.diskStalled() || !r.paths.provedByMember(&r.peers)) {
+		return // it could not store the entry that admits it, which would end its excuse
+	}
 	// Rejoining would erase the mark by which a later run knows to save what it gives up.
 	if !r.member() && me.Boot != r.boot && (me.Boot != 0 || !r.behindColdStart(m)) {
 		r.host.Send(from, &Rejoin{Boot: r.boot, Previous: me.Since})

@@ -148,8 +148,9 @@ func (r *Replica) beat() {
 	if heard := r.primaryBeat(); heard != nil && m.Acked > 0 {
 		m.Follows = heard.Seq
 	}
+	fenced := r.fencer.heeded != Stamp{} && !r.member() // a cold start takes it back if it is in touch
 	for i := range r.cfg.Replicas {
-		if r.live(i) && !r.paths.from[i].stalled {
+		if p := &r.paths.from[i]; r.live(i) && !p.stalled && (!fenced || p.proved(&r.peers[i])) {
 			m.Hears |= 1 << i
 		}
 	}

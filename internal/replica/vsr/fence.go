@@ -8,7 +8,7 @@ import (
 )
 
 // A cold start needs every replica that may hold a committed entry which the others lack. So while a group has a quorum,
-// its primary fences the replicas that have long been silent, and a later cold start need not wait for those:
+// its primary fences the replicas that have long been silent or unable to store entries, and a later cold start need not wait for those:
 //
 //  1. A fence is a roster that names no run of the replica, whose acknowledgements then count for nothing.
 //  2. Once the fence is committed, each later entry's header excuses the replica.
@@ -26,27 +26,48 @@ const spareFactor = 6
 type fencer struct {
 	// away is for how long no replica in reach has heard each other one. It counts only the time in which this
 	// process ran and had a primary, so the first replicas to return from an outage do not fence the rest.
-	away    [MaxReplicas]time.Duration
+	away [MaxReplicas]time.Duration
+	// useless is the same for the time in which each could not store an entry, whether or not it was heard.
+	useless [MaxReplicas]time.Duration
+	heads   [MaxReplicas]Op // as last seen
 	counted time.Duration
 	heeded  Stamp // the last fence against this replica for which it has drawn a new boot id
 }
 
-// count adds the time since the last call to the absence of the replicas that nobody hears.
-func (f *fencer) count(cfg *Config, now time.Duration, heard Set, governed bool) {
+// count adds the time since the last call to that of the replicas which nobody hears, and of those which do not work.
+func (f *fencer) count(cfg *Config, now time.Duration, heard, working Set, governed bool) {
 	passed := min(now-f.counted, cfg.Suspect)
 	f.counted = now
-	for i := range cfg.Replicas {
-		if heard.Has(i) {
-			f.away[i] = 0
+	add := func(to *time.Duration, ended bool) {
+		if ended {
+			*to = 0
 		} else if governed {
-			f.away[i] += passed
+			*to += passed
 		}
 	}
+	for i := range cfg.Replicas {
+		add(&f.away[i], heard.Has(i))
+		add(&f.useless[i], working.Has(i))
+	}
+}
+
+// lame returns the live replicas that store nothing, whatever their beats say: the disk has stalled, or the log stands still
+// behind the commit point while no sound path leads to it from this replica, directly or through another. A path that is only
+// not stalled is not sound, since each new connection passes small messages until its first large one.
+func (f *fencer) lame(cfg *Config, peers *peerTable, live Set, commit Op) Set {
+	fedBy := func(i int, sources Set) bool { return Set(peers[i].Hears&^peers[i].Doubts)&sources != 0 }
+	self := Set(1) << cfg.Index
+	sources := self | live&setOf(cfg.Replicas, func(i int) bool { return fedBy(i, self) })
+	return live & setOf(cfg.Replicas, func(i int) bool {
+		head, before := peers[i].Head.Op, f.heads[i]
+		f.heads[i] = head
+		return peers[i].Stalled || head == before && head < commit && !fedBy(i, sources)
+	})
 }
 
 // overdue returns the replicas that a primary should fence now. Its backers, which include itself, must remain a quorum.
 func (f *fencer) overdue(cfg *Config, fenced, backers Set) Set {
-	awayFor := func(d time.Duration) Set { return setOf(cfg.Replicas, func(i int) bool { return f.away[i] >= d }) }
+	awayFor := func(d time.Duration) Set { return setOf(cfg.Replicas, func(i int) bool { return f.useless[i] >= d }) }
 	silent := awayFor(cfg.FenceAfter)
 	if cfg.Replicas-(silent|fenced).Len() > cfg.quorum() {
 		silent = awayFor(spareFactor * cfg.FenceAfter)
@@ -86,15 +107,15 @@ func (r *Roster) shutsOut(i int, own *Roster) bool {
 // allowsFences reports whether every replica that may read this entry knows of fences.
 func (h *Header) allowsFences() bool { return wire.Format(h.Format).Has(rule.Fences) }
 
-// watchFences has a primary fence the replicas that have long been silent, and excuse them once that is committed.
+// watchFences has a primary fence the replicas that have long been useless, and excuse them once that is committed.
 func (r *Replica) watchFences() {
-	heard := Set(1) << r.cfg.Index
+	heard, live := Set(1)<<r.cfg.Index, setOf(r.cfg.Replicas, r.live)
 	for i := range r.cfg.Replicas {
-		if r.live(i) {
+		if live.Has(i) {
 			heard |= 1<<i | Set(r.peers[i].Hears)
 		}
 	}
-	r.fencer.count(&r.cfg, r.now, heard, r.hasPrimary())
+	r.fencer.count(&r.cfg, r.now, heard, heard&^r.fencer.lame(&r.cfg, &r.peers, live, r.commit), r.hasPrimary())
 	if r.mode != leading || !r.log.header(r.commit).allowsFences() {
 		return
 	}

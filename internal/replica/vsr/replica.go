@@ -148,6 +148,7 @@ func (r *Replica) Step(from int, m Message) {
 	}
 	switch m := m.(type) {
 	case *Probe:
+		r.paths.from[from].probed = true
 		return // the next tick judges it
 	case *Beat:
 		r.onBeat(from, m)
