@@ -64,7 +64,7 @@ With the machine dead for three minutes, 3,000 writes/s, and a hundred other bus
 | If one of the three had a full disk, or the whole log to copy, the site's return could not help. | Reading | After 10 s without a commit the primary calls a cold start that names the site. |
 
 Each has a story in the simulator, and a planted bug that fails it. Over 35,000 seeds, three quarters of them with `-focus fences`, found no fault in the rules. All their failures were the new oracle's own, but for one:
-when sites were lost during a run's set-up, the group was down for 24 s, and a consumer's doubled patience then passed the limit on readers that stand still. Sites are now lost only with the other faults.
+when sites were lost during a run's set-up, the group was down for 24 s, and a consumer's doubled patience then passed the limit on readers that stand still. That is [mended in the consumer](bugs/consumer-kept-an-outages-patience.md).
 
 One gain was not planned. After a fence of two, each of the other three has every write. So a third death needs only `replace`, where it needed a salvage.
 

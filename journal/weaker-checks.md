@@ -55,7 +55,7 @@ These came earlier, and had no review:
 |---|---|
 | The archive's theme has disks of at least 96 KiB. | Needed. With 48 KiB, 2 of 1,283 seeds of `archive,full-disk` failed, in which checkpoints alone took 43 and 71 kB. |
 | A2 reads a pruned object that ends below the floor. | Narrow. A4 still fails the deletion of any other. |
-| Sites are lost only after a run's set-up. | Lighter. No seed now has the outage of 24 s after which a consumer's doubled patience passed the limit. That delay is the product's, and is now a known issue. |
+| Sites are lost only after a run's set-up. | Lighter. No seed now has the outage of 24 s after which a consumer's doubled patience passed the limit. That delay was the product's. It has since been [mended](bugs/consumer-kept-an-outages-patience.md), and the fault restored. |
 | The C simulator waits two hours for a pending write after its faults end. | Needlessly long. **It now waits 20 minutes,** and 12,000 stories pass. |
 | It accepts *unknown* after a give-up, a salvage or a lost receipt, and for a write published before the device has met the salvaged cluster. | Sound. Without the last case seed 0 fails, so that is exercised. A write that runs twice always fails. |
 

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 func TestOneSilenceIsNotTakenForASlowLink(t *testing.T) {
@@ -19,5 +21,93 @@ func TestOneSilenceIsNotTakenForASlowLink(t *testing.T) {
 		if !errors.Is(effects[0].HangUp, ErrSilent) {
 			t.Fatalf("silence %d ended with %v", i+1, effects[0].HangUp)
 		}
+	}
+}
+
+// An outage has a consumer meet many silences. With greeted set, its edges greet it and then say nothing.
+type outage struct {
+	*Core
+	now time.Duration
+}
+
+func afterSilences(greeted bool) *outage {
+	o := &outage{Core: New(Config{Edges: 3, KeepAlive: time.Second, Random: func() uint64 { return 0 }})}
+	o.Start()
+	for range 8 {
+		if o.dial(); greeted {
+			o.greet(time.Second)
+		}
+		o.leaves()
+	}
+	return o
+}
+
+func (o *outage) dial() {
+	for effects, due := o.Poll(o.now); !effects[0].Dial; effects, due = o.Poll(o.now) {
+		o.now = due
+	}
+}
+
+func (o *outage) receive(after time.Duration, m wire.Message) {
+	o.now += after
+	o.Receive(o.now, 0, m.Append(nil))
+}
+
+// greet returns the id of the fetch that follows.
+func (o *outage) greet(after time.Duration) uint64 {
+	o.receive(after, &wire.Greeting{Commit: 1})
+	o.Poll(o.now)
+	return o.tracks[0].expected
+}
+
+// leaves returns how long the consumer stays at an edge that now freezes.
+func (o *outage) leaves() time.Duration {
+	from := o.now
+	for effects, due := o.Poll(o.now); effects[0].HangUp == nil; effects, due = o.Poll(o.now) {
+		o.now = due
+	}
+	return o.now - from
+}
+
+func TestAnOutageLeavesNoLongPatience(t *testing.T) {
+	const quick = 200 * time.Millisecond
+	for name, c := range map[string]struct {
+		greeted bool
+		then    func(o *outage)
+	}{
+		"a quick greeting": {false, func(o *outage) { o.greet(quick) }},
+		"a quick answer":   {true, func(o *outage) { o.receive(quick, &wire.Delivery{ID: o.greet(quick), Result: wire.OK}) }},
+		"a quick refusal":  {true, func(o *outage) { o.receive(quick, &wire.Delivery{ID: o.greet(quick), Result: wire.RetryLater}) }},
+		"word to wait": {true, func(o *outage) {
+			o.receive(quick, &wire.Wait{Reason: "no primary"})
+			o.greet(quick)
+		}},
+	} {
+		o := afterSilences(c.greeted)
+		o.dial()
+		c.then(o)
+		if stay := o.leaves(); stay > patience+maxPause {
+			t.Errorf("after %s, it stays at a frozen edge for %v", name, stay)
+		}
+	}
+	o := afterSilences(false)
+	if o.dial(); o.leaves() != 40*time.Second {
+		t.Errorf("it waits for a greeting for longer than an edge allows a handshake")
+	}
+}
+
+func TestASlowLinkKeepsItsPatience(t *testing.T) {
+	o := afterSilences(false)
+	o.dial()
+	o.greet(15 * time.Second)
+	if stay := o.leaves(); stay < 40*time.Second {
+		t.Errorf("after a handshake of 15 s, it waits %v for an answer", stay)
+	}
+	// A handshake is small, and needs no replica.
+	o = afterSilences(true)
+	o.dial()
+	o.receive(30*time.Second, &wire.Delivery{ID: o.greet(time.Millisecond), Result: wire.OK})
+	if stay := o.leaves(); !o.tracks[0].served || stay < time.Minute {
+		t.Errorf("after an answer that took 30 s, it waits %v for the next", stay)
 	}
 }

@@ -11,8 +11,11 @@ import (
 const (
 	// patience is how late an answer may be before its connection counts as dead.
 	// From the second timeout on it doubles, to suit a slow link. One alone more likely means a dead edge.
+	// An outage looks the same, so an edge's first quick word undoes the doubling: see heardAfter.
 	patience    = 5 * time.Second
 	maxDoubling = 5
+	// longestDial is more than an edge allows a handshake.
+	longestDial = 40 * time.Second
 	// The pause after a failure doubles from minPause to maxPause, or for a listener to
 	// listenerPause, since a whole fleet may be pausing. A listener that an edge keeps waiting
 	// loses nothing by a longer one: an eighth of the keep-alive. Nobody watches the listener's
@@ -52,6 +55,7 @@ type track struct {
 
 	// In a row:
 	failures, refusals, timeouts int
+	silentDials                  int // the timeouts before a greeting, since an edge last spoke
 	foreign, puzzled             int // edges of another cluster, and those that did not understand
 
 	fewerGroups
@@ -83,7 +87,7 @@ func (l *track) poll(now time.Duration) (effects Effects, deadline time.Duration
 	switch {
 	case now < l.resume:
 	case !l.connected && (len(l.operations) > 0 || l.wantsRecords() || l.suspects):
-		l.connected, l.dialled, l.greetingDue, l.effects.Dial = true, now, now+l.patience(), true
+		l.connected, l.dialled, l.greetingDue, l.effects.Dial = true, now, now+min(l.patience(), longestDial), true
 	case l.greeted && l.suspects:
 		l.sendInquiry()
 	case l.greeted:
@@ -135,6 +139,9 @@ func (l *track) timeOut() {
 	if !l.impatient() { // which says nothing of the link
 		l.timeouts++
 	}
+	if !l.greeted {
+		l.silentDials++
+	}
 	l.hangUp(ErrSilent)
 }
 
@@ -163,6 +170,7 @@ func (l *track) receive(now time.Duration, frame wire.Frame) {
 	case wire.TypeWait:
 		// The edge greets as soon as the cluster is back, so a pause is best spent here.
 		if !l.greeted && l.waitReason == "" {
+			l.heardAfter(now-l.dialled, 0)
 			l.waitReason, l.greetingDue = cmp.Or(string(frame.Body()), "no reason"), now+l.drawPause(l.config.KeepAlive/8)
 		}
 	case wire.TypeGroups:
@@ -203,6 +211,7 @@ func (l *track) greet(body []byte) error {
 	if err := m.Decode(body); err != nil {
 		return err
 	}
+	l.heardAfter(l.now-l.dialled, l.timeouts-l.silentDials) // an answer may need far longer than a handshake
 	if want := l.config.Cluster; want != nil && *want != m.Cluster && !l.adoptsSuccessor() {
 		if l.groupCount() == 1 {
 			return l.metStranger(m.Cluster, wire.Groups{Count: 1})
@@ -278,8 +287,9 @@ func (l *track) upTo(d time.Duration) time.Duration {
 	return time.Duration(l.config.Random() % uint64(d+1))
 }
 
-// refused follows an answer of retry_later.
-func (l *track) refused(elsewhere bool) {
+// refused follows an answer of retry_later that took so long.
+func (l *track) refused(took time.Duration, elsewhere bool) {
+	l.heardAfter(took, 0)
 	why := ErrRefused
 	if elsewhere {
 		why = ErrCutOff
@@ -295,8 +305,13 @@ func (l *track) refused(elsewhere bool) {
 // succeeded follows a useful answer that took so long beyond its wait.
 func (l *track) succeeded(took time.Duration) {
 	l.failures, l.refusals, l.puzzled, l.fewerGroups = 0, 0, 0, fewerGroups{}
-	if took < l.patience()/4 {
-		l.timeouts = max(0, l.timeouts-1)
+	l.heardAfter(took, 0)
+}
+
+// heardAfter forgets the timeouts, but for so many, that a link which has just needed this time cannot have caused.
+func (l *track) heardAfter(took time.Duration, kept int) {
+	for l.silentDials = 0; l.timeouts > max(kept, 0) && took < l.patience()/4; {
+		l.timeouts--
 	}
 }
 

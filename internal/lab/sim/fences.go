@@ -50,7 +50,7 @@ func (w *World) loseSitesOften() {
 	if w.plan.VSR.FenceAfter == 0 {
 		return
 	}
-	w.self.after(300*ms+w.upTo(w.plan.Length/3), func() {
+	w.self.after(w.upTo(w.plan.Length/3), func() {
 		if w.healed || w.lacksSite() {
 			return
 		}

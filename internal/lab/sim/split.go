@@ -239,7 +239,6 @@ func (w *World) playSplits(seed uint64, with features) Result {
 		w.cluster.splitOften()
 		w.addBilling(pick(w.rand, 0, 2)).work()
 		w.self.after(300*ms, w.misbehave)
-		w.loseSitesOften()
 		w.runFor(w.plan.Length)
 		w.finish()
 	})

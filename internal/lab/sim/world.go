@@ -117,6 +117,7 @@ func (w *World) troubleDisks(seed uint64, with features) {
 func (w *World) play(seed uint64, with features) Result {
 	r := w.rand
 	w.plan.shortenTimes(with, r)
+	w.loseSitesOften() // from the start, so also while the run is being set up
 	if with.split {
 		return w.playSplits(seed, with)
 	}
@@ -173,7 +174,6 @@ func (w *World) play(seed uint64, with features) Result {
 			w.self.after(w.upTo(w.plan.Length), w.lendCredential)
 		}
 		w.self.after(300*ms, w.misbehave)
-		w.loseSitesOften()
 		w.runFaults(seed)
 		w.finish()
 		w.finishGrowth()
