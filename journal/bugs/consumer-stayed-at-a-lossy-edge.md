@@ -28,7 +28,7 @@ Five replicas and three edges in network namespaces, 1,000 writes/s, nine consum
 
 ## Still open
 
-- The Python consumer has no such rule.
-- A gateway pays for each byte, so it is moved only after eight quick answers in a row.
+- The Python consumer has the same rule (`trickle.py`, tested by `test_moving.py`), but applies it only when bytes come. A pause within an answer is a silence, and may last 5 s.
+- A gateway pays for each byte, so in Go it is moved only after eight quick answers in a row, and in Python never.
 - A consumer does not leave an edge that turns lossy during a stay.
 - A link that carries over 1 MB/s counts as sound. If the writes exceed it, the consumer reads from other edges only once it is 16 MiB behind.

@@ -378,6 +378,8 @@ class Reader:
         tail = frame[-_DELIVERY_TAIL.size :] if flags & _HAS_TAIL else bytes(_DELIVERY_TAIL.size)
         view, accepted, more = _DELIVERY_TAIL.unpack(tail)
         caught_up, sure = bool(flags & _CAUGHT_UP), bool(more & _SURE)
+        if caught_up:
+            self._reads.trickle.clear()
         if flags & _FOREIGN:
             self._rewind(HistoryError(self.place.after, Place(view=view).at(floor), sure=sure or not view))
             return None

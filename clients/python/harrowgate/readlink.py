@@ -21,12 +21,14 @@ from .clock import real_time
 from .connection import HASTY_SECONDS, Connection, EdgeError, WaitedError
 from .expiry import Context
 from .groups import Groups, Told
+from .trickle import Trickle
 
 PATIENCE = 5.0  # Seconds without a byte, beyond the edge's wait, after which a connection counts as dead.
 STALE_AFTER = 0.5  # Seconds that an answer may wait for its caller, and still say that it has caught up.
 
 _LOOK_UP_SECONDS = 60.0  # Longer than a resolver takes to try all its name servers.
 _MAX_DOUBLING = 5
+_LONGEST_DIAL = 40.0  # More than an edge allows a handshake.
 _DENIED_AFTER = 2.0  # For so many seconds all edges must know of fewer groups than a cursor has.
 _ERROR, _CHOOSE, _GROUPS = 7, 27, 28
 _BARRED = (4, 5)  # The error codes forbidden and revoked.
@@ -104,7 +106,11 @@ class ReadLink:
         self._incoming = bytearray()  # Part of a frame.
         self._asked: dict[int, _Asked] = {}  # By the kind of the answer.
         self._heard = self._until = 0.0  # When the socket was last ready, and when the present call ends.
-        self._silences = 0
+        self._silences = self._silent_dials = 0  # The latter are those since an edge last spoke.
+        self._dialled = 0.0
+        self._mid_frame = False  # Some bytes of a frame have come, if only part of a TLS record.
+        # A gateway pays for each byte, and a move discards the unfinished answer.
+        self.trickle = Trickle(1 if context.own.rights[0].endswith("/gateway") else len(edges))
         self._lookout: lookout.Lookout | None = None
         self._rivals = rivals.Rivals(context)
         self._interrupted = threading.Event()
@@ -120,7 +126,8 @@ class ReadLink:
         if self._lookout is not None:
             self._lookout.close()
         self._rivals.close()
-        self._stranger = None
+        self.trickle.clear()
+        self._stranger, self._mid_frame = None, False
         self._connection, self._lookout, self._incoming, self._asked = None, None, bytearray(), {}
 
     def interrupt(self) -> None:
@@ -155,10 +162,12 @@ class ReadLink:
                 raise TimeoutError(f"no answer in time ({why})") from None
             except (OSError, EdgeError, RetryError, wire.ProtocolError, struct.error) as error:
                 witness = self._lookout.witness if self._lookout else None
+                dialling = self._connection is not None and self._connection.awaited != 0
                 self.close()
                 self._check_interrupted()
                 paused = isinstance(error, WaitedError)  # At an edge, which would have told of the end.
-                self._silences += isinstance(error, TimeoutError) and not paused
+                if isinstance(error, TimeoutError) and not paused:
+                    self._silences, self._silent_dials = self._silences + 1, self._silent_dials + dialling
                 self.trouble = trouble = "edge {}:{}: {}".format(*self._edges[0], error)
                 if isinstance(error, EdgeError) and error.code in _BARRED:
                     raise ReadError(trouble) from error
@@ -183,23 +192,31 @@ class ReadLink:
         """From the second silence on it doubles, to suit a slow link. One more likely means a dead edge."""
         return PATIENCE * (1 << min(max(self._silences - 1, 0), _MAX_DOUBLING))
 
+    def _heard_after(self, seconds: float, kept: int = 0) -> None:
+        """Forget the silences, but for so many, that a link which has just been so quick cannot explain."""
+        self._silent_dials = 0
+        while self._silences > kept and seconds < self._patience() / 4:
+            self._silences -= 1
+
     def _connect(self, stay: float) -> None:
         """Dial, or go on with a dial. It stays for stay seconds at an edge that keeps it waiting."""
         if self._connection is None:
             self._connection, self._heard = Connection(self._edges[0], self._context), time.monotonic()
+            self._dialled = self._heard
         connection = self._connection
         if not connection.awaited:
             return
         foreign, self._foreign = self._foreign, 0
         while connection.awaited:
-            allowed, waits = 2 * self._patience(), connection.wait_reason is not None
+            allowed, waits = min(2 * self._patience(), _LONGEST_DIAL), connection.wait_reason is not None
             why = f"it is waiting for the cluster: {connection.wait_reason!r}" if waits else "no greeting"
             if waits:
                 allowed = min(PATIENCE, stay)
+                self._heard_after(self._heard - self._dialled)
             elif connection.looking_up:
                 allowed, why = max(allowed, _LOOK_UP_SECONDS), "no answer from the name server"
             elif connection.has_alternatives and not connection.opened:
-                allowed = HASTY_SECONDS * self._patience() / PATIENCE
+                allowed = min(allowed, HASTY_SECONDS * self._patience() / PATIENCE)
             if rival := self._race(connection, self._heard + allowed):
                 connection = rival
                 continue
@@ -211,6 +228,8 @@ class ReadLink:
                 raise
             connection.advance()
         self._rivals.close()
+        # An answer may need far longer than a handshake.
+        self._heard_after(self._heard - self._dialled, kept=self._silences - self._silent_dials)
         cluster, self.fresh = connection.greeting.cluster.hex(), True
         if self._pinned and self.cluster and cluster != self.cluster:
             if self._choice and self._choice[1] > 1:
@@ -264,12 +283,18 @@ class ReadLink:
         self.neglected = asked.neglected = asked.neglected or time.monotonic() - asked.left_at > STALE_AFTER
         try:
             while asked.answer is None:
-                self._await_bytes(asked)
+                began = time.monotonic()
+                try:
+                    self._await_bytes(asked)
+                finally:
+                    if self._mid_frame:
+                        self.trickle.waited(time.monotonic() - began)
                 self._receive()
+                if self._mid_frame and self.trickle.moves(time.monotonic(), len(self._incoming)):
+                    raise RetryError("its answers trickle in")
         finally:
             asked.left_at = time.monotonic()
-        if asked.left_at - asked.held_until < self._patience() / 4:
-            self._silences = max(0, self._silences - 1)
+        self._heard_after(asked.left_at - asked.held_until)
         del self._asked[question.answer]
         self.asked_at, self._deniers = asked.sent_at, 0
         return asked.answer
@@ -325,11 +350,14 @@ class ReadLink:
             try:
                 more = self._connection.socket.recv(size - len(data))
             except (ssl.SSLWantReadError, ssl.SSLWantWriteError):
+                self._mid_frame = bool(data) or not self._connection.outgoing  # Or it woke only to send.
                 return
             if not more:
                 raise ConnectionError("the edge closed the connection")
             data += more
         kind, body, self._incoming = data[_HEADER.size - 1], bytes(data[_HEADER.size :]), bytearray()
+        self._mid_frame = False
+        self.trickle.received(len(data))
         if kind == _ERROR and body:
             raise EdgeError(wire.Error(body[0], body[1:].decode(errors="replace")))
         if kind == _GROUPS and body:
