@@ -98,7 +98,7 @@ A replica of 0.6.0 gets none, and is judged by its silence alone.
 | is sound | It leads to the primary, and has been cleared and that prompt for 1 s. |
 
 Each test says whether its edge is sound, and every replica tells the other edges. **An edge whose path to the primary has failed sends clients away only while another is sound.**
-Otherwise it keeps them, and the primary gives way if no edge reaches it.
+Otherwise it keeps them, and the primary gives way if no edge reaches it, or [under half of them](bugs/one-edge-kept-a-primary.md).
 
 Such an edge is not ready, ignores gateways' pings, says `CutOff` in place of `Held`, leaves the list of Kafka brokers, and dismisses clients that wait. It still passes their requests on, for the sake of those that have no other edge.
 Once no padded test has come back for 3 s, it drops datagrams too, as an edge without a primary does.

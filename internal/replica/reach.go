@@ -12,6 +12,8 @@ const (
 	blockedLife = 3 * time.Second
 	// An edge calls a path unfit within verdictTime of the start of a term, if it is going to.
 	verdictTime = 6 * time.Second
+	// An edge that has work sends a batch at least in each recentBatch, even if its grant is small.
+	recentBatch = 2 * time.Second
 )
 
 // A fitness is what is known of whether batches get through a link.
@@ -28,6 +30,9 @@ func (e *Edge) Unfit() { e.fitness.fit, e.fitness.denied = false, true }
 // notePing takes the edge's word on its path.
 func (f *fitness) notePing() { f.fit, f.denied = !f.denied, false }
 
+// carries reports whether batches have come for longer than a link on which they stick would last.
+func (f *fitness) carries() bool { return f.lastBatch-f.firstBatch > blockedLife }
+
 func (n *Node) noteBatch(e *Edge) {
 	f, now := &e.fitness, n.host.Now()
 	if f.firstBatch == 0 {
@@ -41,6 +46,16 @@ func (s *edges) linked() bool {
 	return slices.ContainsFunc(s.list, func(e *Edge) bool { return e.fitness.fit })
 }
 
+// reaching counts the edges that reach this replica. A primary's full link can make an edge call its path unfit, so one also counts while its batches keep coming.
+func (s *edges) reaching(now time.Duration) (count int) {
+	for _, e := range s.list {
+		if f := &e.fitness; f.fit || f.carries() && now-f.lastBatch < recentBatch {
+			count++
+		}
+	}
+	return count
+}
+
 // hearsGateways reports whether what gateways send can get to this primary. Where the edges
 // have failed to reach another replica, their word on a new primary waits for a test.
 func (n *Node) hearsGateways() bool {
@@ -48,5 +63,5 @@ func (n *Node) hearsGateways() bool {
 		return false
 	}
 	// An edge goes on calling a path unfit for a while after it has healed.
-	return n.edges.linked() || slices.ContainsFunc(n.edges.list, func(e *Edge) bool { return e.fitness.lastBatch-e.fitness.firstBatch > blockedLife })
+	return n.edges.linked() || slices.ContainsFunc(n.edges.list, func(e *Edge) bool { return e.fitness.carries() })
 }

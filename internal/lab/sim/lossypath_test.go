@@ -122,3 +122,23 @@ func TestAPrimaryToWhichEveryEdgeLosesPacketsGivesWay(t *testing.T) {
 		}
 	})
 }
+
+func TestAPrimaryThatFewEdgesReachGivesWay(t *testing.T) {
+	t.Parallel()
+	for _, f := range []pathFault{{loss: 1, out: true, in: true}, {large: true, out: true}, {large: true, in: true}} {
+		script(t, threeEdgePlan(1), func(w *World, cast []*machine) {
+			w.air.calm, f.only = true, cast[0]
+			w.longestWait(4 * time.Second)
+			w.edges[0].pathFault = new(f)
+			w.longestWait(6 * time.Second)
+			w.expect(cast[0].leads(), "the primary stayed while most edges reached it")
+			w.edges[1].pathFault = new(f)
+			w.longestWait(5 * time.Second)
+			heir := w.primary()
+			w.expect(heir != nil && heir != cast[0], fmt.Sprintf("with %v another replica led", &f))
+			w.longestWait(8 * time.Second)
+			w.expect(heir.leads() && w.outdoneEdges() == 0, "that one stayed, and every edge served")
+			w.edges[0].pathFault, w.edges[1].pathFault = nil, nil
+		})
+	}
+}

@@ -24,6 +24,7 @@ import (
 // Local is what a replica's owner knows, and replication does not.
 type Local struct {
 	Linked  bool // an edge reaches it
+	Edges   int  // how many do
 	Full    bool // its disk is nearly full
 	Cramped bool // for want of room on its own file system, which a peer may have
 	Crowded bool // it is full, and releasing log would end that
@@ -139,7 +140,7 @@ func (m *Monitor) observe(r *vsr.Replica, local Local) {
 	m.busy.add(applying, m.elapsed, quickly)
 	m.longBusy.add(applying, m.elapsed, busyMemory)
 	m.own = report{
-		linked: local.Linked, full: local.Full, crowded: local.Crowded, disk: local.Disk, starved: m.starved(before.Rest), keepsUp: m.InStep(m.self) && r.Sight(m.self).Head >= m.outlook.Commit,
+		linked: local.Linked, edges: min(local.Edges, mostEdges), full: local.Full, crowded: local.Crowded, disk: local.Disk, starved: m.starved(before.Rest), keepsUp: m.InStep(m.self) && r.Sight(m.self).Head >= m.outlook.Commit,
 		readers: local.Readers, succession: m.succession(), firstLaggard: m.firstLaggard(), linkQueue: m.linkQueue(), busy: float64(max(m.busy, m.longBusy)),
 	}
 	m.logRate.add(float64(m.outlook.AppliedBytes-before.AppliedBytes)/m.elapsed.Seconds(), m.elapsed, slowly)
@@ -157,6 +158,7 @@ func (m *Monitor) observe(r *vsr.Replica, local Local) {
 		p.path.observe(m.now, &p.Sight)
 	}
 	m.replicas[m.self].report = m.own
+	m.compareReach()
 	if primary := m.outlook.Primary; primary >= 0 && m.replicas[primary].Leading {
 		m.ofPrimary = m.replicas[primary].report
 	}
@@ -172,6 +174,8 @@ type report struct {
 	crowded               bool // it is full, and releasing log would end that
 	keepsUp               bool // it is in step by its own verdict, and holds all that it knows to be committed
 	readers               int
+	edges                 int  // that reach it; version 0.6.0 always says 0
+	outnumbered           bool // those are under half as many as at some other replica; it is not sent
 	disk                  Disk
 	linkQueue             time.Duration // see link.go
 	busy                  float64       // the share of the time in which it applies entries
@@ -186,20 +190,43 @@ type report struct {
 // How well the edges reach a replica, worst first.
 const (
 	unreached = iota
+	reachedByFew
 	reached
 )
 
+// The count of edges has ten bits of a note's last number.
+const edgesShift, mostEdges = 32, 1<<10 - 1
+
 func (r *report) reach() int {
-	if !r.linked {
+	switch {
+	case !r.linked:
 		return unreached
+	case r.outnumbered:
+		return reachedByFew
 	}
 	return reached
+}
+
+// compareReach finds the replicas that most edges cannot reach, such as those whose site has only its own edges left.
+// Gateways may know none of those edges, or overload them.
+func (m *Monitor) compareReach() {
+	most := 0
+	for i := range m.replicas {
+		if p := &m.replicas[i]; p.Live && p.Member {
+			most = max(most, p.edges)
+		}
+	}
+	for i := range m.replicas {
+		p := &m.replicas[i]
+		p.outnumbered = p.edges > 0 && 2*p.edges < most
+	}
+	m.own.outnumbered = m.replicas[m.self].outnumbered
 }
 
 // Note implements [vsr.Health].
 func (m *Monitor) Note() vsr.Note {
 	r := &m.own
-	packed := r.disk.pack() | r.succession<<8 | uint64(r.firstLaggard+1)
+	packed := r.disk.pack() | uint64(r.edges)<<edgesShift | r.succession<<8 | uint64(r.firstLaggard+1)
 	if r.keepsUp {
 		packed |= 1 << 7
 	}
@@ -231,7 +258,7 @@ func readNote(n vsr.Note) report {
 		readers: int(n.Numbers[0]), rate: float64(n.Numbers[1]), wait: time.Duration(n.Numbers[2]),
 		succession: n.Numbers[3] >> 8, firstLaggard: int(n.Numbers[3]&15) - 1, keepsUp: n.Numbers[3]&(1<<7) != 0,
 		crowded: n.Numbers[3]&(1<<6) != 0, disk: unpackDisk(n.Numbers[3]),
-		linkQueue: n.LinkQueue, busy: n.Applying.Seconds(),
+		edges: int(n.Numbers[3] >> edgesShift & mostEdges), linkQueue: n.LinkQueue, busy: n.Applying.Seconds(),
 	}
 }
 

@@ -22,6 +22,8 @@ const (
 	// unfitFor is how long a primary has a trouble before it gives way. It lets the peers' beats
 	// show a trouble that they share.
 	unfitFor = 250 * time.Millisecond
+	// outnumberedFor is the same for a primary that few edges reach. Edges that have just started link to the replicas one by one.
+	outnumberedFor = time.Second
 	// In a shortage, a primary whose paths have stalled stays for up to mostHindered longer.
 	mostHindered = 900 * time.Millisecond
 	// After lastingTrouble it also gives way to a backup that has lately had such a trouble, and has recovered.
@@ -44,7 +46,7 @@ const (
 	Queued    = "writes queued for it"
 	Congested = "its link is full, and a backup's is not"
 	Hindered  = "its entries do not reach a quorum's disks, and a backup's would"
-	Unlinked  = "no edge reaches it"
+	Unlinked  = "few or no edges reach it"
 	Full      = "its disk is nearly full"
 	Starved   = "it is kept from running for much of the time"
 	StandIn   = "the preferred replica is well again"
@@ -117,7 +119,11 @@ func (m *Monitor) chooseHeir() (heir int, cause string) {
 
 	heir, cause = m.fitterBackup()
 	t.unfit.add(heir >= 0, m.elapsed)
-	if heir >= 0 && t.unfit.lasted(unfitFor+m.forbearance) {
+	wait := unfitFor
+	if cause == Unlinked && m.own.linked {
+		wait = outnumberedFor
+	}
+	if heir >= 0 && t.unfit.lasted(wait+m.forbearance) {
 		return heir, cause
 	}
 
@@ -292,7 +298,7 @@ func (m *Monitor) fitterBackup() (heir int, cause string) {
 
 // AnyUnreached reports whether the edges fail to reach some replica that runs.
 func (m *Monitor) AnyUnreached() bool {
-	return m.anyLive(func(p *replica) bool { return p.Member && p.reach() != reached })
+	return m.anyLive(func(p *replica) bool { return p.Member && p.reach() == unreached })
 }
 
 func (m *Monitor) anyLive(is func(*replica) bool) bool {

@@ -10,6 +10,8 @@ var pathBugs = []bug{
 	{"paths: a late test fails no path", edgePaths, "if !p.keepsUp(now, rate, underWay) {", "if !p.keepsUp(now, rate, underWay) && false {"},
 	{"paths: no test is padded", "internal/edge/uplink/path.go", "padded = l.tests%paddedEvery == 1 ||", "padded = false ||"},
 	{"paths: a replica tells of no sound edge", "internal/replica/pathreports.go", "if e != to && e.path.last.Sound &&", "if false &&"},
+	{"paths: a primary stays while one edge reaches it", "internal/replica/health/health.go", "2*p.edges < most", "false"},
+	{"paths: a primary gives way for one edge of three", "internal/replica/health/health.go", "2*p.edges < most", "p.edges < most"},
 	{"paths: a gateway that waits is not dismissed", edgeDismissal, "conn.credential.pending > 0:", "conn.credential.pending < 0:"},
 }
 

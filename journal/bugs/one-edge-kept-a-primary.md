@@ -1,0 +1,15 @@
+# One edge kept a primary that the others could not reach
+
+- **Found by:** an independent test, by a model.
+- **How it showed:** The edges of two sites could not reach the third, which had the primary. Writes through them stopped for all 30 s of the fault. With the third site's edge stopped too, they stopped for 2.2 s.
+- **Cause:** A primary gave way only if no edge reached it. The other edges sent their clients to the one that did, which gateways may not know or reach.
+- **Fix:** Each replica's beats say how many edges reach it. A primary with under half as many as another replica hands over after a second, and such a backup is not chosen as an heir.
+- **Tests:** `TestAPrimaryThatFewEdgesReachGivesWay`, and two planted bugs.
+
+| choice | why |
+|---|---|
+| Under half, and not merely fewer | With thirty edges, some one is always restarting or late, and its clients have others to go to. |
+| An edge counts while its batches keep coming, even if it calls its path unfit | A primary's full link can make many edges say that, and the next primary's would too. |
+| A second, where other troubles take 250 ms | Edges that have just started link to the replicas one by one. |
+
+**Still open:** if half of the edges or more reach the primary, it stays. A gateway that knows only the others then cannot write.
