@@ -30,6 +30,28 @@ One drill of each, with three replicas on a busy machine:
 | `storm`, 0.02: live gateways | 143 | 152 | full, and 9 leases evicted in both |
 | `evicted`, 0.02: live gateways | 352 | 352 | full, and 17 in both |
 
+### What wrong guesses cost
+
+Against 0.6.0, `drill bench/scenarios/everyday.toml` kept its p99, but its p99.9 rose from 172 to 184 ms and its slowest write from 247 to 336. We suspected the edges' turns and the resting beats, or a slower failover.
+
+It is the guess. These meters write at random times, and the slower ones often pause for 5 s. If the next write then follows within a round trip, it finds its session ended, and goes again with a new registration.
+The simulator of speed shows it, with the quantiles added to its report, and once with `writesAtOnce` never true:
+
+    go run ./cmd/harrowgate-speedsim -scale 0.3 bench/scenarios/everyday.toml
+
+| 451,211 writes, in ms | p99 | p99.9 | p99.99 | the slowest |
+|---|---|---|---|---|
+| without the guess | 125.6 | 130 | 133 | 188 |
+| with it | 126.0 | 142 | 249 | 322 |
+
+The 10 s before the primary is killed have the same tail. By arithmetic, wrong guesses reach at most about one write in 400 of a fleet that writes at random on such links, so they cannot move its p99 much.
+
+| cure | why it was not built |
+|---|---|
+| No guess | The Go client's default window of 16 would lose the doubled rate. |
+| Let the late write join its ended session | The client has been told of the end, and sends the write again, so it would run twice. |
+| Require two pauses to be nearly equal | About a fifth of the wrong guesses would remain (est.), and so would the slowest write. Pauses are counted in commit numbers, so periodic meters would fail that test just when a peak changes the rate. |
+
 ## Forgetting without an order
 
 | option | outcome |

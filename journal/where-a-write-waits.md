@@ -140,7 +140,7 @@ That is a side effect of a setting for debugging, and a processor could then sta
 
 No row's ranges lie apart, so writers that wait for each answer have gained nothing that these runs can show.
 
-The same runs had `drill bench/scenarios/everyday.toml`, with logs in memory, and passed its audit. **Its far tail has become longer,** and that is not traced.
+The same runs had `drill bench/scenarios/everyday.toml`, with logs in memory, and passed its audit. **Its far tail has become longer,** because of [wrong guesses at one-off writes](one-off-writes.md#what-wrong-guesses-cost).
 
 | the meters' writes, in ms | 0.6.0 | `588920b0` |
 |---|---|---|
