@@ -1,0 +1,19 @@
+package main
+
+const longWait = "internal/edge/longwait.go"
+
+// overloadBugs break no promise, and cost throughput or time. So the simulator of speed must catch them, where it has the load for that.
+var overloadBugs = map[bug][]string{
+	{"overload: a long wait is not named", longWait, "if wait <= shortWait {", "if wait <= shortWait || true {"}: unitTest(
+		"lab/speedsim", "TestAnOverloadCostsNoThroughput"),
+	{"overload: the named wait does not grow with the queue", longWait, "cs.later(&f.last.summary, wait)", "cs.later(&f.last.summary, 0)"}: unitTest(
+		"lab/speedsim", "TestAnOverloadCostsNoThroughput|TestThroughputReturns"),
+	{"overload: a priority credential is told to wait", longWait, "if co.priority || now", "if now"}: unitTest(
+		"edge/datagrams", "TestAPriorityGatewayIsNotPaused"),
+	{"overload: a stall passes for a long queue", longWait, " || now-cs.queue.movedAt > stalledAfter", ""}: unitTest(
+		"edge/datagrams", "TestAStalledQueueNamesNoTime"),
+	{"turns: a lost edge is awaited for half a minute", "internal/replica/gathering.go", "now < t.at+turnPatience", "now < t.at+turnPatience<<12"}: unitTest(
+		"lab/speedsim", "TestALostEdge"),
+	{"turns: a turn is never due", "internal/edge/uplink/cadence.go", "return c.due + doorLeeway", "return c.due + 64*turnPeriod"}: unitTest(
+		"lab/speedsim", "TestALostEdge"),
+}
