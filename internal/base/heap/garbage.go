@@ -4,7 +4,10 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 	"time"
+
+	"corvale.example/harrowgate/internal/base/steady"
 )
 
 const (
@@ -19,6 +22,9 @@ const (
 	// A heap that is full of pointers and filling fast may grow by busySeconds of garbage, up to maxTimesScanned
 	// its pointers. An edge with 400,000 listeners otherwise spends a third of its time collecting.
 	busySeconds, maxTimesScanned = 4, 4
+	// A cleanup tells of a collection only once sweeping has ended, and not while the processor that swept it is out of
+	// use. A small heap's percentage must not stay in force as the heap grows, so the count is also read in each recheckEvery.
+	recheckEvery = time.Second
 )
 
 // LimitGarbage makes the collector run once the heap has grown by maxGarbage, if that is sooner
@@ -29,28 +35,56 @@ const (
 func LimitGarbage() {
 	if usual := debug.SetGCPercent(-1); usual >= 0 {
 		debug.SetGCPercent(usual)
-		pace(usual, collection{percent: usual})
+		p := &pacer{usual: usual, last: collection{percent: usual}}
+		p.follow()
+		go func() {
+			for {
+				time.Sleep(steady.UntilNext(recheckEvery))
+				p.pace()
+			}
+		}()
 	}
+}
+
+// A pacer sets the collector's percentage after each collection.
+type pacer struct {
+	usual int
+
+	mu   sync.Mutex
+	last collection
 }
 
 // A collection is what pace noted after one.
 type collection struct {
+	number    uint64
 	percent   int
 	ended     time.Time
 	allocated uint64 // since the process began
 }
 
-// pace runs again after each collection.
-func pace(usual int, last collection) {
+// follow paces now, and again after most collections.
+func (p *pacer) follow() {
+	p.pace()
+	runtime.AddCleanup(new(*byte), (*pacer).follow, p)
+}
+
+// pace does nothing unless there has been a collection since its last call.
+func (p *pacer) pace() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	cycles := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
+	if metrics.Read(cycles); cycles[0].Value.Uint64() == p.last.number && !p.last.ended.IsZero() {
+		return
+	}
 	sizes := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	metrics.Read(sizes)
-	this := collection{ended: time.Now(), allocated: sizes[2].Value.Uint64()}
-	rate := float64(this.allocated-last.allocated) / max(this.ended.Sub(last.ended), time.Millisecond).Seconds()
-	this.percent = usual * allowance(sizes[0].Value.Uint64(), sizes[1].Value.Uint64(), uint64(rate)) / steps
-	if this.percent != last.percent { // a change stops the world
+	this := collection{number: cycles[0].Value.Uint64(), ended: time.Now(), allocated: sizes[2].Value.Uint64()}
+	rate := float64(this.allocated-p.last.allocated) / max(this.ended.Sub(p.last.ended), time.Millisecond).Seconds()
+	this.percent = p.usual * allowance(sizes[0].Value.Uint64(), sizes[1].Value.Uint64(), uint64(rate)) / steps
+	if this.percent != p.last.percent { // a change stops the world
 		debug.SetGCPercent(this.percent)
 	}
-	runtime.AddCleanup(new(*byte), func(this collection) { pace(usual, this) }, this)
+	p.last = this
 }
 
 // allowance returns how far the heap may grow, in steps of its live size. rate is

@@ -11,6 +11,19 @@ import (
 func TestGarbageFollowsTheLiveHeap(t *testing.T) {
 	debug.SetGCPercent(100)
 	LimitGarbage()
+	t.Run("as usual", followLiveHeap)
+	t.Run("while no cleanup runs", func(t *testing.T) {
+		ended := make(chan struct{})
+		defer close(ended)
+		for range 2 * runtime.GOMAXPROCS(0) { // more than there are goroutines to run them
+			runtime.AddCleanup(new(*byte), func(ended chan struct{}) { <-ended }, ended)
+			runtime.GC()
+		}
+		followLiveHeap(t)
+	})
+}
+
+func followLiveHeap(t *testing.T) {
 	// The buffers are never touched, so they take no memory.
 	for _, c := range []struct{ live, least, most uint64 }{
 		{600 << 20, 100 << 20, 129 << 20}, {64 << 20, 64 << 20, 70 << 20}, {6 << 30, 180 << 20, 200 << 20},
