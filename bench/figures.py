@@ -23,7 +23,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
 OLD = ROOT / "bin" / "figures"  # the sources of earlier versions, by commit
-NOW, RELEASE, FIRST = "now", "c38d5cd4", "6ae5b46"
+NOW, RELEASE, FIRST = "now", "9cc0fc74", "6ae5b46"
 FIRST_GENERATOR = "0f406fd"  # the first version's own generator cannot make a long run
 
 Run = tuple[str, Callable[[], str]]  # a label, and what measures it
@@ -141,7 +141,7 @@ class Parts:
         return self._main_job("-workload W1 -window 5s")
 
     def w2(self) -> Iterator[Run]:
-        return self._main_job("-workload W2 -window 60s -max-log-bytes 2000000000")
+        return self._main_job("-workload W2 -window 10s -max-log-bytes 2000000000")
 
     def w3(self) -> Iterator[Run]:
         return self._main_job("-workload W3-150k -window 5s")
