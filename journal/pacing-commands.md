@@ -40,7 +40,7 @@ In the bad run at 20 ms one edge's rate rose from 30,000 to 115,000 in under a s
 The first gate for parts raised its inflow by 20% in each tick while the queue was short. When the feed paused for 300 ms, it reached twelve times the rate, and the queue 2.5 s. The feed's lag now counts as backlog, and growth is slow once there has been any.
 That gate also let the edge with the shortest queue give its own senders nearly everything. Each command is now held back by its own line, which all edges serve equally.
 
-With those changes, a command by `Collect` took about 12 datagrams and not 15. [The figures](../docs/performance.md#commands-backups-and-large-tables) narrowly miss most targets: the edges are then 75% busy, so only a cheaper command gains both on time and on other writes.
+With those changes, a command by `Collect` took about 12 datagrams and not 15. The figures narrowly missed most targets: the edges are then 75% busy, so only a cheaper command gains both on time and on other writes.
 `drill shed-load --scale 0.25`, of separate writes and with its primary killed, had them heard within 0.7 s at p99, and stored within 1.8 s.
 
 ## On thirty machines
