@@ -26,6 +26,13 @@ Five replicas and three edges in network namespaces, 1,000 writes/s, nine consum
 | a record's longest wait before, in seconds | | | | 24.6 | | | | 1.1 |
 | after | 0.5 | 1.5 | 1.5 | 1.1 | 1.5 | 1.0 | 1.4 | 1.1 |
 
+A Python consumer, with three replicas and three edges on a loopback of 1,500-byte packets, up to 500 writes/s of 400 bytes, and 24 s of loss from its edge. Each figure is one run, on a busy machine.
+
+| a record's longest wait, in seconds | 25% | 40% |
+|---|---|---|
+| before | 17.9, 19.2 | 23.4, 24.6 |
+| after | 1.9, 1.8 | 1.8, 1.8 |
+
 ## Still open
 
 - The Python consumer has the same rule (`trickle.py`, tested by `test_moving.py`), but applies it only when bytes come. A pause within an answer is a silence, and may last 5 s.
