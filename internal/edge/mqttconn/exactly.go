@@ -26,7 +26,6 @@ func (sub *subscriber) mayEnd(r *wire.Record) bool {
 
 // beginDelivery puts a delivery at the end of its group's queue. left is how long its record lasts, if that has an expiry.
 func (sub *subscriber) beginDelivery(o *outgoing, s *subscription, r *wire.Record, left time.Duration) {
-	sub.wakeUnmet()
 	o.holders = sub.holdersOf(s, r)
 	sub.noteRecord(o, s, r, left)
 	sub.enqueue(o, published)

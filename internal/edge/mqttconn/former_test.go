@@ -160,3 +160,28 @@ func TestAGatewayGetsTheDeliveriesOfAnEndedFilterOneAtATime(t *testing.T) {
 		}
 	}
 }
+
+// Some libraries hand a message to their program at its PUBLISH, so those must be in order too.
+func TestAnEndedFiltersUnfinishedDeliveryIsPublishedBeforeALaterRecord(t *testing.T) {
+	for _, gateway := range []bool{false, true} {
+		older, later := record(11, "own/a"), record(12, "own/b")
+		r := resumedRig(t, false, atQoS2("own/a", "own/b", "own/c"), 10, 10, 10)
+		r.deliverTo(3, wire.Delivery{Through: 12})
+		r.deliverTo(1, wire.Delivery{Through: 12}, older)
+		r.deliverTo(2, wire.Delivery{}, later)
+		r = resumedRig(t, false, r.kept, 10, 10, 10)
+		r.send(r.Unsubscribe(1, "own/a"), mqttclient.Goodbye)
+		r.commit()
+
+		r = resumedRig(t, gateway, r.kept, 10, 10)
+		r.deliverTo(1, wire.Delivery{}, later)
+		r.deliverTo(2, wire.Delivery{Through: 12}) // only now has every filter passed the older record
+		r.deliverTo(r.sub.review.reader, wire.Delivery{}, older)
+		if len(r.got) == 0 || r.got[0].Topic != "own/a" || gateway && len(r.got) > 1 {
+			t.Fatalf("as a gateway: %t, the client is sent %+v", gateway, r.got)
+		}
+		if got := strings.Join(r.run(true), " "); got != "own/a own/b" {
+			t.Errorf("as a gateway: %t, the program gets %s", gateway, got)
+		}
+	}
+}

@@ -106,6 +106,7 @@ func (sub *subscriber) sendRecords(s *subscription, through wire.Commit) {
 			sub.owner.dismiss(mqtt.Errorf(mqtt.Unsupported, "reading %q: %v", s.prefix, err))
 			return
 		}
+		sub.wakeUnmet() // this record may show that no subscription will read an earlier one, which must go first
 		permitted := r.IsPermittedCommand()
 		left := r.Age(sub.now - s.askedAt)
 		switch {
