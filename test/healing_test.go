@@ -155,8 +155,8 @@ func TestNothingIsRebuiltThatIsBackPausedOrOnlyCutOffFromItsPeers(t *testing.T) 
 	c := start(t, local.Options{Sites: threeSites, Faults: true, Edges: 1})
 	spare := c.enrol("127.0.0.41 --site d --new-site")
 	l := c.startLoad(trickleOfWrites)
-	_, backups := c.roles()
-	victim, stalled := backups[0], backups[1]
+	first, backups := c.roles()
+	victim := backups[0]
 	untouched := func() error {
 		if _, err := os.Stat(filepath.Join(spare.Dir, "seat")); !errors.Is(err, os.ErrNotExist) {
 			return errors.Join(errors.New("the spare has a seat"), err)
@@ -177,10 +177,13 @@ func TestNothingIsRebuiltThatIsBackPausedOrOnlyCutOffFromItsPeers(t *testing.T) 
 	heal()
 	c.awaitHold(0, victim, healing.HoldPause)
 
-	// No spare takes over while a replica that is not away is out of step.
-	c.must(stalled.StallDisk(true))
-	c.eventually("the stalled disk shows", func() error {
-		return mentions(fmt.Sprint(c.primaryOf(0).Standings[stalled.Index].Trouble != ""), argv("true"))
+	// No spare takes over while a replica that is not away is out of step. These two go on storing entries, so neither is fenced.
+	a, b := backups[1].Index, backups[2].Index
+	join, err := c.Sever(a, b)
+	c.must(err)
+	c.eventually("the cut shows", func() error {
+		standings := c.primaryOf(0).Standings
+		return mentions(fmt.Sprint(standings[a].Trouble+standings[b].Trouble != ""), argv("true"))
 	})
 	c.must(untouched())
 	c.command(argv("heal pause --for 1s --host " + host)) // and then it expires
@@ -190,7 +193,11 @@ func TestNothingIsRebuiltThatIsBackPausedOrOnlyCutOffFromItsPeers(t *testing.T) 
 	seat := c.awaitHealing(0, "the spare has copied the log", copied).Rebuild.Seat
 	c.command(argv("heal --after 1h"))
 	c.must(spare.Kill(), spare.Start())
-	c.command(argv("handover"))
+	heir := backups[3].Index
+	if c.primaryOf(0).Index == heir {
+		heir = first.Index
+	}
+	c.command(argv(fmt.Sprint("handover --to ", heir)))
 	if again := c.awaitHealing(0, "the next primary goes on", copied).Rebuild.Seat; again != seat {
 		t.Errorf("the seat was %+v, and is %+v", seat, again)
 	}
@@ -200,7 +207,7 @@ func TestNothingIsRebuiltThatIsBackPausedOrOnlyCutOffFromItsPeers(t *testing.T) 
 	if len(s.Ended) != 1 || s.Ended[0].Stage != healing.CalledOff || s.Ended[0].Why != "the old machine is back" {
 		t.Errorf("the rebuild ended as %+v", s.Ended)
 	}
-	c.must(untouched(), stalled.StallDisk(false))
+	c.must(untouched(), join())
 	c.command(argv("heal remove "+spare.Name), "Removed")
 	c.command(argv("heal"), "There is no spare")
 	l.finish()

@@ -275,6 +275,17 @@ func TestHealingRebuildsAReplicaWhoseDiskHangsBeforeOneThatIsLost(t *testing.T) 
 	})
 }
 
+// A group that can spare it fences it only after a minute.
+func TestHealingRebuildsAReplicaWhoseDiskHangsBeforeItIsFenced(t *testing.T) {
+	t.Parallel()
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		h := w.addWard(storyHealAfter, "d9")
+		w.until("the spare was enrolled", func() bool { return len(h.facts().Spares) > 0 })
+		w.hang(cast[1])
+		h.awaitRebuilt(cast[1].index, "d9")
+	})
+}
+
 func TestHealingRebuildsAReplicaThatIsHeardAndNeverRejoins(t *testing.T) {
 	t.Parallel()
 	healScript(t, "a5", func(w *World, h *ward) {
