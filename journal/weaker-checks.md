@@ -1,5 +1,53 @@
 # Promises and checks that became weaker
 
+## The final fixes of 0.7.0
+
+This review is by a model that wrote none of the changes from `78469861` to `21db2e3a`. It changed no check, and only the sentences that are named below.
+
+**Read:** the guarantees at `9cc0fc74`, `78469861` and now, each changed line of an existing test or oracle, and the changes to the servers and the Go client.
+**Not read:** Python's new `test_moving.py`, and the other reworded pages. The Python client's changes were only skimmed.
+
+It found no fault of safety, by reading.
+
+### Promises
+
+| change | verdict |
+|---|---|
+| A replica that is heard and stores nothing is fenced. | **Progress is weaker in one case,** and stronger in a commoner one. Two disks that hang and recover no longer stand in for a third replica that died meanwhile. [The simulator shows it](bugs/half-working-site-was-never-fenced.md#the-cost), and the guarantees now say so. |
+| Progress counts only unfenced replicas, where 0.6.0 counted any that kept running. | Weaker since fences came, and stated. In return a restart no longer waits for a lost site. |
+| A salvage's numbers lead unless "in that time" a clock was wrong by over 60 days. | The rewording had narrowed the exception. The old scope is back. |
+| P1 to P8 and P10 | Word for word as in 0.6.0. Every condition of 0.6.0 is still there. |
+
+### Checks
+
+| change | verdict |
+|---|---|
+| Healing's oracle lets a replica be rebuilt that is heard and has done no work, and does not count a stalled one as back. | It follows the new rule, from beats that it records itself. It still catches a rebuild without the delay, and the shutting out of a replica that is back. |
+| O13 excuses a fleet command that its valve had confirmed. | Narrow: only at or below the first floor. Seed 23 still catches a release in an unfinished restore. |
+| The drill waits for each listener's last record, for at least 20 s, and not 10. | A longer limit, for a stricter condition. A listener that never gets it fails the drill as "could not be checked in full", and no longer as a wrong read. |
+| The test of a held take-over cuts two backups apart, where it stalled a disk, and names the next primary. | As strict. The old fault is now fenced, and holds nothing up. It passed one more run. |
+| Sites are lost during a run's set-up again. Commands have 200 ms when a site is lost, and not 250. | Stricter. |
+| The drill's and the simulators' gateways send a priority write's first repeat twice. | Fair. Only those with priority credentials do, as in the Go client. |
+
+All 40 new or re-aimed planted bugs were caught, and so were healing's 16 others. "A replica whose disk hangs is present" passed healing's stories and 60 seeds at `b853a6e4`, since the new fence hides it. The story that came with `aafb04cd` catches it.
+
+### Left from the review before
+
+| change | verdict |
+|---|---|
+| O10's `hasRead` (`5c41166f`) | Only stricter. It goes by the parent's last positions, so it does not notice the loss of one that the parent later advanced or deleted. |
+| The C simulator's 20 minutes, and its silent stream (`0452fc2f`) | Sound. The limit is shorter, and no real stream delivers bytes after a gap. |
+| The split of `ops/config` (`ee732d58`) | No test or assertion was lost, by a comparison of 307 functions' bodies. `TestGoldenFiles` now builds its cluster by hand, so it no longer pins the defaults that `Create` chooses. |
+
+### Consequences that a rewording had inferred
+
+| page | by the code |
+|---|---|
+| Reading: after a rollback, a bare number can skip records. | True. `views.Table.Shared` accepts a number that the log has neither skipped nor doubted. |
+| Expiry: the next call treats the command as expired. | True, but for one margin. The edge counts from the sending of its fetch, so an instant retry could still get the command, before its real expiry. |
+| MQTT: after a return to a snapshot, a new message can pass for a repeat. | Too wide. It must equal the held message, and the page now says so. |
+| Datagrams: a request that is dated in the future can be held back. | True. `seal.Guard` accepts it once its date is within 10 s. |
+
 ## The shorter guarantees of 0.7.0
 
 A model that wrote neither version read `guarantees.md` at `78469861` against the shorter page, sentence by sentence. It made the repairs below, and nobody else has reviewed those.
