@@ -70,7 +70,7 @@ If the answer is lost, or the edge dies, its gateway repeats after two to three 
 
 ## What remains
 
-- None of this has run on separate machines.
+- **On separate machines the overload [still collapsed](thirty-machines-again.md#the-overload),** at loads for which the model keeps its full rate.
 - At about three times the capacity, one reply to each new request and the answers fill the interfaces, and the rate is low until the load ends. Edges would have to keep their replies below the rate at which the interface drops the replicas' packets, which they do not know.
 - The margin is not wide. With 2.5 s in place of 1.5 as the shortest queue that is named, the first case dipped to under a quarter for 5 s, in all of four seeds. With 1.5 s none of them dipped. A new cohort's age understates its wait, so its first gateways still repeat.
 

@@ -148,7 +148,7 @@ Replicas share those interfaces and cores. One group's trips grew from 30 ms to 
 From 20 s on the load machines also dropped packets, and later ran up to 27 s late, so the depth of the collapse is partly theirs.
 
 An edge refused writes only when its queue's memory was full, which here was 300,000 writes and half a minute of waiting.
-Edges now [tell gateways how long a queue takes](naming-the-wait.md). That ends this collapse in the simulator, and has not run on separate machines.
+Edges now [tell gateways how long a queue takes](naming-the-wait.md). That ends this collapse in the simulator, but [did not on separate machines](thirty-machines-again.md#the-overload).
 
 ## Wrong guesses
 
