@@ -112,7 +112,7 @@ At the peak an edge took 1.2 cores for 33,000 writes a second, and a replica 1.1
 | `bad-day` after 130 s | One backup was capped and the old primary was recovering, so the other three were the quorum. The new primary's host then withheld 4 to 5 cores. Its log lane was 90% busy, and it carried as few as 100,000 writes/s of 230,000. | Mostly the machines'. It gave way only at 145 s, which was not traced. |
 | The blackout's slow group, within its target | One of its three replicas had no recent checkpoint, and replayed 6,300 entries in 12 s. The other two had to wait for it. | Ours |
 
-**One replica in run 3 took 8,178 MiB, and one in run 5 took 4,537, where their peers took 1,300.** [Its collector had kept a small heap's setting](bugs/collector-kept-a-small-heaps-setting.md), which is mended.
+**One replica in run 3 took 8,178 MiB, where its peers took 1,300.** [Its collector had kept a small heap's setting](bugs/collector-kept-a-small-heaps-setting.md), which is mended. One in run 5 took 4,537 after its restart, with no collection for over 8 s, which looks like the same.
 
 ## The overload
 
