@@ -34,8 +34,15 @@ func (conn *Conn) LongWait(now time.Duration) *wire.Answer {
 	return cs.later(&f.last.summary, wait)
 }
 
-// queueTime returns about how long a cohort's commands wait, or 0 in a stall. That is the age of its next
-// ones, unless the whole queue would take less: a stall leaves a queue that is old, but need not be long.
+func (q *queue) noteMove(now time.Duration) {
+	if now-q.movedAt > stalledAfter {
+		q.movingSince = now
+	}
+	q.movedAt = now
+}
+
+// queueTime returns about how long a cohort's commands wait, or 0 in a stall. That is how long its next ones have waited
+// while the queue moved, unless the whole queue would take less: a stall leaves a queue that is old, but need not be long.
 // It is 0 for a priority cohort too, since a gateway that is told to wait holds its next writes back.
 func (cs *commands) queueTime(now time.Duration, co *cohort) (wait time.Duration) {
 	if co.priority || now-cs.queue.movedAt > stalledAfter {
@@ -46,5 +53,5 @@ func (cs *commands) queueTime(now time.Duration, co *cohort) (wait time.Duration
 			wait = max(wait, now-cred.flow.first.arrived)
 		}
 	}
-	return min(wait, cs.uplink.Takes(cs.queue.bytes))
+	return min(wait, now-cs.queue.movingSince, cs.uplink.Takes(cs.queue.bytes))
 }

@@ -25,6 +25,8 @@ type queue struct {
 	turns   bool   // the rest of some turn may be here
 	thrift  Thrift
 	movedAt time.Duration // when a command last left for the log
+	// movingSince is when the queue last went on after standing still for stalledAfter.
+	movingSince time.Duration
 }
 
 // A flow is one credential's commands on their way to the log.
@@ -218,7 +220,7 @@ func (q *queue) next() *cohort {
 func (cs *commands) drain(now time.Duration) {
 	for q := &cs.queue; q.bytes > 0 && cs.uplink.HasRoom(); {
 		co := q.next()
-		q.movedAt = now
+		q.noteMove(now)
 		cred := q.nextFlow(now, co, cs.uplink.Takes(cs.uplink.Grant()))
 		f := &cred.flow
 		co.level = max(co.level, int64(cred.heaps[flowHeap].key+1)*placeBytes)

@@ -80,3 +80,17 @@ func TestAPriorityGatewayIsNotPausedByALongQueue(t *testing.T) {
 		t.Errorf("it heard %v", results)
 	}
 }
+
+// The stall has aged the queue, and lengthened the last trip.
+func TestAStallThatHasEndedIsNotNamedAsAWait(t *testing.T) {
+	b := crowd(t, 12, false)
+	b.trips(2)
+	b.pass(6 * time.Second)
+	b.trips(1)
+	g := b.gateway("meter/last")
+	b.arrive(g.seal(write("meter/last", 1)))
+	b.trips(1)
+	if results, wait := g.results(); len(results) != 0 {
+		t.Errorf("behind about a second of work, it heard %v and was to wait %v", results, wait)
+	}
+}
