@@ -179,7 +179,11 @@ func (l *track) found(op *Operation, m *wire.Positioned) {
 		l.witness, l.witnessed, l.lost = cmp.Or(m.Answered, wire.Place{After: m.Made}), m.Answered.View != 0, 0
 	}
 	if op.places && (l.config.byName() || l.rewound) {
-		l.at, l.origin = cursor.Reader{Place: m.Place()}, m.Commit
+		place := m.Place()
+		if op.unlessMoved != nil && l.at.Accepted != wire.BeforeFormat5 { // the same reader goes on, only further ahead
+			place.Accepted = max(place.Accepted, l.at.At(place.After).Accepted)
+		}
+		l.at, l.origin = cursor.Reader{Place: place}, m.Commit
 	}
 	l.placed, l.served = l.placed || op.places, l.served && !op.places
 }
