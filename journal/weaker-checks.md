@@ -2,7 +2,7 @@
 
 ## The final fixes of 0.7.0
 
-This review is by a model that wrote none of the changes from `78469861` to `21db2e3a`. It changed no check, and only the sentences that are named below.
+This review is by a model that wrote none of the changes from `78469861` to `8faf7ef8`. It changed no check, and only the sentences that are named below.
 
 **Read:** the guarantees at `9cc0fc74`, `78469861` and now, each changed line of an existing test or oracle, and the changes to the servers and the Go client.
 **Not read:** Python's new `test_moving.py`, and the other reworded pages. The Python client's changes were only skimmed.
@@ -14,6 +14,7 @@ It found no fault of safety, by reading.
 | change | verdict |
 |---|---|
 | A replica that is heard and stores nothing is fenced. | **Progress is weaker in one case,** and stronger in a commoner one. Two disks that hang and recover no longer stand in for a third replica that died meanwhile. [The simulator shows it](bugs/half-working-site-was-never-fenced.md#the-cost), and the guarantees now say so. |
+| A disk that is only slow counts as one that stores nothing, if one write of its backlog takes 10 s. | **Weaker than the page said.** This review missed it, and an independent test found it with disks of 400 kB/s. The guarantees now say so. |
 | Progress counts only unfenced replicas, where 0.6.0 counted any that kept running. | Weaker since fences came, and stated. In return a restart no longer waits for a lost site. |
 | A salvage's numbers lead unless "in that time" a clock was wrong by over 60 days. | The rewording had narrowed the exception. The old scope is back. |
 | P1 to P8 and P10 | Word for word as in 0.6.0. Every condition of 0.6.0 is still there. |
@@ -29,7 +30,7 @@ It found no fault of safety, by reading.
 | Sites are lost during a run's set-up again. Commands have 200 ms when a site is lost, and not 250. | Stricter. |
 | The drill's and the simulators' gateways send a priority write's first repeat twice. | Fair. Only those with priority credentials do, as in the Go client. |
 
-All 40 new or re-aimed planted bugs were caught, and so were healing's 16 others. "A replica whose disk hangs is present" passed healing's stories and 60 seeds at `b853a6e4`, since the new fence hides it. The story that came with `aafb04cd` catches it.
+All 41 new or re-aimed planted bugs were caught, and so were healing's 16 others. "A replica whose disk hangs is present" passed healing's stories and 60 seeds at `b853a6e4`, since the new fence hides it. The story that came with `aafb04cd` catches it.
 
 ### Left from the review before
 
