@@ -27,6 +27,7 @@ A discarded run is in brackets here. It was repeated where time allowed.
     A="$S -meters -edges 4 -workers 4 -archive s3 -store-delay 30ms"
     $A -gateways 1000000 -rate 200000 -disk-budget 2GiB -away 35s -length 47s
     $A -gateways 2000000 -rate 40000 -disk-budget 3GiB -away 80s -store-hangs 60s -length 160s
+    go test ./test -run CMetersMonth -v; make -C clients/c sizes
     go test ./test -run - -bench 'WaysOut/(190|archived)' -benchtime 1x
 
 ## First machine: `78469861`
@@ -138,3 +139,40 @@ No run was starved.
 - **The consumer returns:** 5,536,692 archived records at 1,263,000 a second, for 1.34 times the stored bytes. Writes' p99 was 147 ms before and 499 meanwhile. One meter's five records took 0.36 MB each.
 - **The store hangs for 60 s,** at 25,000 writes/s from 500,000 meters into budgets of 1 GiB. Recent records took at worst 38 ms, and an idle prefix 50, against 47 and 25 with a sound store. One meter's record took 0.55 MB.
   The return fetched 1.84 times its 215 MiB, at 878,000 records/s. **Writes waited 10 s.** The budget was probably too small for a minute without the store.
+
+## Fourth machine: `b853a6e4`
+
+| | 0.6.0 | `b853a6e4` |
+|---|---|---|
+| highest rate with window 1, thousands/s | | 1,712 |
+| worst second's p99 at 1,200,000/s; without the first second, ms | | 62, 68; 21, 22 |
+| servers' µs a write at 200,000/s; the window is 16 for 0.6.0, and 1 for the other | (59.9), 49.9, 51.2 | (38.3), 34.3, 34.9 |
+| idle primary; backup; edge, % of a core | | 2.20; 1.95; 1.10 |
+| `ten-million` at a tenth: edges'; replicas' µs | 69.0; 92.9 | 55.9; 67.5 |
+| its slowest group's worst 10 s; commands' p99; longest gap, ms | 385; 18; 154 | 737; 101; 294 |
+| `rare`: p50; p99; slowest, ms | | 87; 122; 143 |
+| `bystanders`: the telemetry's p99 in each 10 s | | 49, 67, 49, 48, 58, 50, 49 |
+| alarms' p99 | | 492, 291 |
+
+The longer waits in `ten-million` are one run, and not traced. On the third machine, before the last fixes, commands' p99 was 55 ms.
+
+| a command to 500,000 | by `Collect` | by the short exchange |
+|---|---|---|
+| from the send, p99 in s | 9.18, 9.04, 8.13 | 9.04, 7.86 |
+| from the commit | 1.61, 2.26, 1.77 | 3.70, 2.16 |
+| writes' p99 in group 0; in group 1, ms | 92, 65, 61; 39, 57, 48 | 106, 147; 73, 40 |
+| urgent commands' p99 | 311, 348, 315 | 323, 343 |
+| the edges' core-seconds, of 144 | 97, 96, 88 | 108, 85 |
+
+The short exchange was no quicker than `Collect`. The edges' time hardly differs.
+
+- **The consumer returns:** 4,964,857 records at 1,695,000 a second, for 1.34 times the stored bytes. Writes' p99 was 33 ms before and 44 meanwhile. One meter's five records took 0.72 MB each.
+- **The store hangs for 60 s,** with budgets of 3 GiB. Recent records took at worst 76 ms and an idle prefix 43, against 51 and 69 with a sound store. The replicas made one request before the old readers came. The writes' p99 over the run was 17.5 ms.
+  One meter's record took 1.22 MB. The return fetched 1.60 times its 468 MiB, at 1,021,000 records/s.
+- **Ways out,** local and then archived, in thousand records/s: Go 4,792 and 1,454; 8 shares 5,123 and 1,330; 64 shares 2,503 and 1,250; `consume` 3,391 and 1,409; `--json` 1,164 and 906; HTTPS 909 and 597; Kafka 530 and 489; with eight members 1,147 and 801; the sink 424 and 402; MQTT 287 and 165.
+- **`storm` at full scale overloaded the machine.** Its generator ran 11.5 s late at p99, and the servers took 98 µs a write. The live gateways' p99 in each 10 s was 29.4, 20.4, 11.0 and 1.2 s, then 130 to 147 ms, then 6.8 to 14.4 s for 40 s of the storm, and then 131 to 178 ms. It filled the table, and evicted 18,224 sessions.
+- **`steady` was discarded,** with 0.75 cores withheld. Its generator ran 14 s late. The meters' p99 fell from 46 s to 5.4 over the first 70 s, was then 133 to 145 ms, and ended at 1.6 s.
+
+## Not run
+
+There was no time for a long peak, for 0.6.0 in `rare`, `bystanders` and the commands, or for three runs of the long drills and the archive.
