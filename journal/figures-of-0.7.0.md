@@ -173,6 +173,11 @@ The short exchange was no quicker than `Collect`. The edges' time hardly differs
 - **`storm` at full scale overloaded the machine.** Its generator ran 11.5 s late at p99, and the servers took 98 µs a write. The live gateways' p99 in each 10 s was 29.4, 20.4, 11.0 and 1.2 s, then 130 to 147 ms, then 6.8 to 14.4 s for 40 s of the storm, and then 131 to 178 ms. It filled the table, and evicted 18,224 sessions.
 - **`steady` was discarded,** with 0.75 cores withheld. Its generator ran 14 s late. The meters' p99 fell from 46 s to 5.4 over the first 70 s, was then 133 to 145 ms, and ended at 1.6 s.
 
+## Fifth machine: is `steady`'s overload new?
+
+Its first 50 s ran once with each version. Both runs were discarded, since the host withheld over three cores, and both generators ran 30 s late.
+The meters' worst 10 s had a p99 of (39 s) with 0.6.0, and (31 s) with `b853a6e4`. So 0.6.0 is overloaded there too, but no valid run compares them.
+
 ## Not run
 
 There was no time for a long peak, for 0.6.0 in `rare`, `bystanders` and the commands, or for three runs of the long drills and the archive.
