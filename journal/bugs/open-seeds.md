@@ -7,9 +7,3 @@ Seed 840040749 at `78469861` is an ordinary one that does. Two replicas lost 60%
 - One sound replica had been starved 8 s before, so its timeout was still 0.75 s, and its paths seemed steady to it. The other two sound replicas saw stalls, and so left the election to it.
 - Its log was the oldest of the five, so it could not win. It stood three times, and the last candidacy lasted 0.66 s.
 - Not built: a replica should not count as able to lead while fewer than a quorum of those in reach have logs as old as its own. That changes every election, so it needs the forced runs of that page again.
-
-Seed 840112630 at `8faf7ef8` had no commit for 5.4 s. It has three replicas, and fences them after 60 ms, where the default is 10 s.
-
-- The primary's machine lost 40% of what it sent. Within 0.7 s a sound backup had been [fenced as one that stores nothing](half-working-site-was-never-fenced.md), so every quorum then needed the lossy replica.
-- With the default delay such a primary should hand over long before it fences anybody. That was not tried on this seed.
-- Not built: a primary whose own paths are in doubt should fence only replicas that nobody hears.

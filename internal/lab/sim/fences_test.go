@@ -463,3 +463,24 @@ func TestExcusesEndAtAFork(t *testing.T) {
 		})
 	}
 }
+
+// With so short a delay, the sound replicas store nothing for that long before the primary has handed over.
+func TestAPrimaryThatLosesWhatItSendsFencesNoSoundReplica(t *testing.T) {
+	t.Parallel()
+	p := planOf(5)
+	p.VSR.FenceAfter = 60 * ms
+	script(t, p, func(w *World, _ []*machine) {
+		for range 60 {
+			w.until("a primary leads, and nobody is fenced", func() bool { return w.primary() != nil && !w.oracle.last.Fenced })
+			lossy := []int{w.primary().index, (w.primary().index + 1) % 5}
+			sound := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return slices.Contains(lossy, m.index) })
+			w.impairSite(pathFault{loss: 0.3, out: true}, lossy...)
+			for range 20 {
+				w.longestCommitGap(100 * ms)
+				w.expect(!slices.ContainsFunc(sound, func(m *machine) bool { return m.node.Status().State == vsr.StateRecovering }), "the sound replicas stayed members")
+			}
+			w.network.site = nil
+			w.longestCommitGap(3 * time.Second)
+		}
+	})
+}

@@ -66,8 +66,12 @@ func (f *fencer) lame(cfg *Config, peers *peerTable, live Set, commit Op) Set {
 }
 
 // overdue returns the replicas that a primary should fence now. Its backers, which include itself, must remain a quorum.
-func (f *fencer) overdue(cfg *Config, fenced, backers Set) Set {
-	awayFor := func(d time.Duration) Set { return setOf(cfg.Replicas, func(i int) bool { return f.useless[i] >= d }) }
+// One whose own paths are unsteady may be the reason why others store nothing, so it fences only those that nobody hears.
+// It takes up to steadyAfter to learn that about itself.
+func (f *fencer) overdue(cfg *Config, fenced, backers Set, unsteady bool) Set {
+	awayFor := func(d time.Duration) Set {
+		return setOf(cfg.Replicas, func(i int) bool { return f.away[i] >= d || !unsteady && f.useless[i] >= max(d, steadyAfter) })
+	}
 	silent := awayFor(cfg.FenceAfter)
 	if cfg.Replicas-(silent|fenced).Len() > cfg.quorum() {
 		silent = awayFor(spareFactor * cfg.FenceAfter)
@@ -125,7 +129,7 @@ func (r *Replica) watchFences() {
 	}
 	p := &r.primary
 	backers := setOf(r.cfg.Replicas, func(i int) bool { return i == r.cfg.Index || r.backs(i) && r.peers[i].Member })
-	overdue, excused := r.fencer.overdue(&r.cfg, p.roster.fenced(), backers), p.excused|p.roster.excusable(r.commit)
+	overdue, excused := r.fencer.overdue(&r.cfg, p.roster.fenced(), backers, r.unsteady()), p.excused|p.roster.excusable(r.commit)
 	if overdue == 0 && excused == p.excused || !r.CanPropose() {
 		return
 	}

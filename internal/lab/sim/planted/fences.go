@@ -19,6 +19,7 @@ var fenceBugs = []bug{
 	{"fence: a path counts as sound whenever it is not stalled", fence, "peers[i].Hears&^peers[i].Doubts", "peers[i].Hears"},
 	{"fence: a replica that keeps up on lossy paths is fenced", fence, "head == before && head < commit &&", "(head == before || true) &&"},
 	{"fence: a replica whose disk hangs is not fenced", fence, "return peers[i].Stalled ||", "return false ||"},
+	{"fence: a primary with unsteady paths blames the others", fence, "!unsteady && f.useless[i] >= max(d, steadyAfter)", "f.useless[i] >= d"},
 	{"fence: a cold start takes back a replica that no entry can reach", "internal/replica/vsr/beat.go", "(!fenced || p.proved(", "(!fenced || true || p.proved("},
 	{"fence: a replica rejoins while its disk hangs", "internal/replica/vsr/backup.go", "(r.diskStalled() || !r.paths", "(false || !r.paths"},
 	{"fence: a replica rejoins while no entry can reach it", "internal/replica/vsr/backup.go", "!r.paths.provedByMember(&r.peers))", "false)"},
