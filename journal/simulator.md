@@ -320,3 +320,16 @@ One of those gave a replaced worker a batch out of order, which is fixed. [One f
  A seed replays only at its own commit.
 
 A planted bug counts as caught only if the same test or seed passes without it. At `78454474`, 418 of 420 were caught, by the stories, the first 1,500 seeds or a named unit test. A second run of its randomised test caught one more, and the last is now planted against a unit test that catches it.
+
+## The sweep of 0.7.0
+
+125,995 new ordinary seeds ran, from 840000000, on the commit of the moment. Twelve failed.
+
+| commit | seeds | failed | causes |
+|---|---|---|---|
+| `78469861` | 42,245 | 2 | [An oracle's mistake](bugs/oracle-took-read-commands-for-lost.md); [a slow election](bugs/open-seeds.md), which is open |
+| `f2a286d5` | 22,500 | 1 | [MQTT messages out of order](bugs/mqtt-record-passed-an-ended-filters-delivery.md) |
+| `b853a6e4`, `b6fcc97d`, `d815abaa` | 38,750 | 2 | [A wait named after a stall](bugs/edge-named-a-stall-as-a-wait.md); [a loss told twice](bugs/consumer-forgot-an-accepted-loss.md) |
+| `8faf7ef8` | 22,500 | 7 | [Sound replicas fenced](bugs/lossy-primary-fenced-sound-replicas.md), six times; [a copy that never catches up](bugs/open-seeds.md), which is open |
+
+None lost or doubled a write. Three faults of the product each showed in one seed only, so a sweep of 25,000 would probably have missed them.

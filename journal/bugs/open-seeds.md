@@ -7,3 +7,6 @@ Seed 840040749 at `78469861` is an ordinary one that does. Two replicas lost 60%
 - One sound replica had been starved 8 s before, so its timeout was still 0.75 s, and its paths seemed steady to it. The other two sound replicas saw stalls, and so left the election to it.
 - Its log was the oldest of the five, so it could not win. It stood three times, and the last candidacy lasted 0.66 s.
 - Not built: a replica should not count as able to lead while fewer than a quorum of those in reach have logs as old as its own. That changes every election, so it needs the forced runs of that page again.
+
+In seed 840129734 at `aa791f6d` a new lineup never takes over. One of its replicas gets two or three entries in each try, and then "op N is not on this disk". It tries every 0.4 s, so it copies about 7 entries a second while the log grows by 17.
+The run has a size limit on retention, and disks that were wiped or put back. The old replicas go on committing. The cause is not traced.
