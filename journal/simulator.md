@@ -331,6 +331,6 @@ A planted bug counts as caught only if the same test or seed passes without it. 
 | `f2a286d5` | 22,500 | 1 | [MQTT messages out of order](bugs/mqtt-record-passed-an-ended-filters-delivery.md) |
 | `b853a6e4`, `b6fcc97d`, `d815abaa` | 38,750 | 2 | [A wait named after a stall](bugs/edge-named-a-stall-as-a-wait.md); [a loss told twice](bugs/consumer-forgot-an-accepted-loss.md) |
 | `8faf7ef8` | 22,500 | 7 | [Sound replicas fenced](bugs/lossy-primary-fenced-sound-replicas.md), six times; [a copy that never catches up](bugs/open-seeds.md), which is open |
-| `aa791f6d`, the final code | 18,895 | 1 | [A set-up that faults never let finish](bugs/open-seeds.md), which is open |
+| `aa791f6d` | 18,895 | 1 | [A set-up that faults never let finish](bugs/open-seeds.md), which is open |
 
 None lost or doubled a write. Three faults of the product each showed in one seed only, so a sweep of 25,000 would probably have missed them.

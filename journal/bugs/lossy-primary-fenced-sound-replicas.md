@@ -5,4 +5,5 @@
 - **Cause:** A replica that falls behind and has no sound path from the primary counts as one that stores nothing. That is also how every replica looks to a primary whose own link is the fault.
 - **Fix:** A primary without steady paths to a quorum fences only replicas that nobody hears. Since it takes up to a second to learn that, no replica that is heard is fenced sooner.
 - **Wrong guesses:** We first left the single seed open, as a matter of the short delay. Then the first half of the fix alone mended those four seeds, but not the story below.
+- **A second mistake:** That fix first left such a replica out of the check that a quorum remains, too. An independent test, by a model, then had a primary count on a hung disk, and log a fence that could not be committed. Writes stayed stopped after the fenced site's return. The rule now only narrows the final choice, as `TestAnUnsteadyPrimaryDoesNotCountOnAReplicaThatStoresNothing` checks.
 - **Tests:** `TestAPrimaryThatLosesWhatItSendsFencesNoSoundReplica`, which failed before the fix, and a planted bug. All six seeds pass.

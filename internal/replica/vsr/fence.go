@@ -69,9 +69,7 @@ func (f *fencer) lame(cfg *Config, peers *peerTable, live Set, commit Op) Set {
 // One whose own paths are unsteady may be the reason why others store nothing, so it fences only those that nobody hears.
 // It takes up to steadyAfter to learn that about itself.
 func (f *fencer) overdue(cfg *Config, fenced, backers Set, unsteady bool) Set {
-	awayFor := func(d time.Duration) Set {
-		return setOf(cfg.Replicas, func(i int) bool { return f.away[i] >= d || !unsteady && f.useless[i] >= max(d, steadyAfter) })
-	}
+	awayFor := func(d time.Duration) Set { return setOf(cfg.Replicas, func(i int) bool { return f.useless[i] >= d }) }
 	silent := awayFor(cfg.FenceAfter)
 	if cfg.Replicas-(silent|fenced).Len() > cfg.quorum() {
 		silent = awayFor(spareFactor * cfg.FenceAfter)
@@ -79,7 +77,8 @@ func (f *fencer) overdue(cfg *Config, fenced, backers Set, unsteady bool) Set {
 	if (backers &^ silent).Len() < cfg.quorum() {
 		return 0
 	}
-	return silent &^ fenced
+	toBlame := setOf(cfg.Replicas, func(i int) bool { return f.away[i] >= cfg.FenceAfter || !unsteady && f.useless[i] >= steadyAfter })
+	return silent & toBlame &^ fenced
 }
 
 // heed reports whether a replica's own place in a roster is a fence that is new to it. Its run must then take a new boot id.
