@@ -37,3 +37,7 @@ Clients recorded each request and answer. The record was compared with what cons
 - Splits, resizes, salvages, standbys, S3, the PostgreSQL sink, full disks and wrong clocks. The archive was on in one run, but no record had to be read from it.
 - Expiries, wills, retained messages and revocations, except by `promisecheck`.
 - The fixes `d815abaa` and `8faf7ef8` were in the last runs, but no run aimed at them.
+
+## After the last fixes
+
+Two more fixes of the fence followed. At `9cc6505c` another independent test, by a model, repeated the mixed clients (36 faults), the upgrade from 0.6.0 with a rollback (25 faults), and power cuts with bad disks (15 rounds). No write was lost or doubled. It found [two stops](bugs/fences-that-come-late-or-never.md), which are open.
