@@ -52,7 +52,7 @@ func TestTwoBackupsTakeTurnsInAStrictStoreWithoutConditions(t *testing.T) {
 }
 
 func TestABackupInAStrictStoreGoesOnThroughTheSwitch(t *testing.T) {
-	release, server := buildRelease(t, releases.Format6), s3test.New(t)
+	release, server := buildRelease(t, releases.Format7), s3test.New(t)
 	c, to := release.startAs(t, local.Options{Replicas: 3, Edges: 1}), server.URL("grid")
 	quoted := func(h http.Header) bool { return strings.HasPrefix(h.Get("If-Match"), `"`) } // Ceph 16 never matches that
 	beStrict(server, quoted, s3test.Refusal(http.StatusPreconditionFailed, "PreconditionFailed"))

@@ -16,7 +16,7 @@ import (
 )
 
 func TestAReleasesBackupAndStandbyGoOn(t *testing.T) {
-	release := buildRelease(t, releases.Format6)
+	release := buildRelease(t, releases.Format7)
 	east, to, out := release.start(t), t.TempDir(), filepath.Join(t.TempDir(), "west")
 	before := east.store("before", 3)
 	release.run(east, "backup", "--to", to, "--timeout", "50s")
@@ -57,7 +57,7 @@ func (c *cluster) upgradeWithAStop() {
 }
 
 func TestAReleasesBackupAndStandbyStopLoudlyAtTheSwitchAndLoseNothing(t *testing.T) {
-	west, copied, stored := buildRelease(t, releases.Format6).leaveStandbyBehind(t)
+	west, copied, stored := buildRelease(t, releases.Format7).leaveStandbyBehind(t)
 	west.commandFails(argv("promote --rehearsal"), "nothing was promoted", "upgrade")
 	last := west.Replicas[len(west.Replicas)-1]
 	for _, r := range west.Replicas[:len(west.Replicas)-1] {
@@ -79,7 +79,7 @@ func TestAReleasesBackupAndStandbyStopLoudlyAtTheSwitchAndLoseNothing(t *testing
 }
 
 func TestAReleasesOwnPromoteRefusesAStandbyThatStoppedAtTheSwitch(t *testing.T) {
-	release := buildRelease(t, releases.Format6)
+	release := buildRelease(t, releases.Format7)
 	west, _, _ := release.leaveStandbyBehind(t)
 	expectRefusal(t, listOf(release.binary, "promote", "--rehearsal", "--dir", west.Dir), "nothing was promoted")
 }
@@ -149,7 +149,7 @@ func (r release) launchStandby(t *testing.T, out string) (west *cluster) {
 
 // Neither an edge nor a replica whose store is lost has an error that shows its release.
 func TestAStandbyIsNotPromotedWithANodeThatCannotReadItsLog(t *testing.T) {
-	release := buildRelease(t, releases.Format6)
+	release := buildRelease(t, releases.Format7)
 	west, copied, stored := release.leaveStandbyBehind(t)
 	runAs := func(binary string, nodes ...*local.Node) {
 		for _, n := range nodes {
@@ -160,9 +160,9 @@ func TestAStandbyIsNotPromotedWithANodeThatCannotReadItsLog(t *testing.T) {
 	refuses := func(name string) {
 		west.eventually("the standby's status names "+name, func() error {
 			_, err := west.tryCommand("standby", "status")
-			return mentions(fmt.Sprint(err), listOf(name+": its release cannot read the log's format 7"))
+			return mentions(fmt.Sprint(err), listOf(name+": its release cannot read the log's format 8"))
 		})
-		west.commandFails(argv("promote --rehearsal"), "the log is in format 7", "on "+name)
+		west.commandFails(argv("promote --rehearsal"), "the log is in format 8", "on "+name)
 	}
 	for _, r := range west.Replicas {
 		runAs(localtest.Binary(t), r.Node)
@@ -180,6 +180,6 @@ func TestAStandbyIsNotPromotedWithANodeThatCannotReadItsLog(t *testing.T) {
 	west.must(last.Start())
 	west.eventually("a repeat refuses the old replica", func() error {
 		_, err := west.tryCommand("promote", "--rehearsal")
-		return mentions(fmt.Sprint(err), listOf("the log is in format 7", "on replica-2"))
+		return mentions(fmt.Sprint(err), listOf("the log is in format 8", "on replica-2"))
 	})
 }

@@ -112,7 +112,7 @@ func TestEachReplacementGetsTheBudgetInUse(t *testing.T) {
 }
 
 func TestAReplacementBeforeTheSwitchCanBeRolledBack(t *testing.T) {
-	old := buildRelease(t, releases.Format6)
+	old := buildRelease(t, releases.Format7)
 	c := old.start(t)
 	_, backups := c.roles()
 	dead := backups[0]

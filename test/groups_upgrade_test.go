@@ -12,7 +12,7 @@ import (
 )
 
 func TestAnOldReplicaHoldsTheFormatOfEveryGroup(t *testing.T) {
-	today, release := localtest.Binary(t), buildRelease(t, releases.Format6)
+	today, release := localtest.Binary(t), buildRelease(t, releases.Format7)
 	c := release.startAs(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
 	old := c.Group(1)[2]
 	restart := func(n *local.Node) {
@@ -37,13 +37,13 @@ func TestAnOldReplicaHoldsTheFormatOfEveryGroup(t *testing.T) {
 			return nil
 		}
 	}
-	c.throughout(7*time.Second, inFormat(wire.Format6))
+	c.throughout(7*time.Second, inFormat(wire.Format7))
 	c.must(old.Stop())
-	c.throughout(7*time.Second, inFormat(wire.Format6))
-	c.awaitStatus("group 0: 6; format 7 begins once an edge finds the other groups ready",
-		"group 1: 6; format 7 begins once this version runs on replica-1-2", "You can roll back")
+	c.throughout(7*time.Second, inFormat(wire.Format7))
+	c.awaitStatus("group 0: 7; format 8 begins once an edge finds the other groups ready",
+		"group 1: 7; format 8 begins once this version runs on replica-1-2", "You can roll back")
 
 	restart(old.Node)
 	c.eventually("every group has switched", inFormat(wire.LatestFormat))
-	c.awaitStatus("Format 7.")
+	c.awaitStatus("Format 8.")
 }

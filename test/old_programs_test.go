@@ -14,7 +14,7 @@ import (
 )
 
 func TestAnOperatorIsToldThatTheClusterIsTooOld(t *testing.T) {
-	c := buildRelease(t, releases.Format5).startAs(t, smallCluster)
+	c := buildRelease(t, releases.Format6).startAs(t, smallCluster)
 	c.commandFails(argv("status"), wire.TooOld)
 	c.commandFails(argv("status --wait --timeout 1h"), wire.TooOld)
 	c.commandFails(argv("limits --sessions 77 --timeout 50s"), wire.TooOld)
@@ -22,7 +22,7 @@ func TestAnOperatorIsToldThatTheClusterIsTooOld(t *testing.T) {
 }
 
 func TestNodesThatAreTooOldAreRefusedByName(t *testing.T) {
-	release := buildRelease(t, releases.Format5)
+	release := buildRelease(t, releases.Format6)
 	c := release.startAs(t, smallCluster)
 	for _, n := range []*local.Node{c.Replicas[0].Node, c.Edges[0]} {
 		c.must(n.Kill())
@@ -33,7 +33,7 @@ func TestNodesThatAreTooOldAreRefusedByName(t *testing.T) {
 }
 
 func TestASignerThatIsTooOldIsToldSo(t *testing.T) {
-	release := buildRelease(t, releases.Format5)
+	release := buildRelease(t, releases.Format6)
 	c := release.startAs(t, smallCluster)
 	c.upgradeWithAStop()
 	said, err := os.Create(filepath.Join(t.TempDir(), "signer.log"))
@@ -54,7 +54,7 @@ func (c *cluster) awaitText(file, want string) {
 }
 
 func TestAStandbyOrPromoteThatIsTooOldIsRefusedAndLosesNothing(t *testing.T) {
-	release, promote := buildRelease(t, releases.Format5), argv("promote --rehearsal")
+	release, promote := buildRelease(t, releases.Format6), argv("promote --rehearsal")
 	east, to, out := release.startAs(t, smallCluster), t.TempDir(), filepath.Join(t.TempDir(), "west")
 	stored, copied := east.store("east", 3), instant()
 	release.run(east, "backup", "--to", to, "--timeout", "50s")

@@ -479,7 +479,7 @@ func TestAFrozenSinkOfAnotherUserDoesNotBlockItsSuccessor(t *testing.T) {
 }
 
 func TestASinkGoesOnInTheTablesOfEarlierReleases(t *testing.T) {
-	for _, commit := range []string{releases.Format5, releases.Format6} {
+	for _, commit := range []string{releases.Format5, releases.Format6, releases.Format7} {
 		t.Run(commit, func(t *testing.T) {
 			released, o := buildRelease(t, commit), startCalm(t, local.Options{Replicas: 3, Edges: 1}).backOffice()
 			old := func() error {

@@ -19,7 +19,7 @@ import (
 // Every file here is the release's own: the cluster's folder with its keys and
 // node files, the replicas' data, the credentials, and an outbox that holds a write.
 func TestAReleasesFilesWorkAfterAStop(t *testing.T) {
-	for _, commit := range []string{releases.Format1, releases.Format2, releases.Format3, releases.Format4, releases.Format5, releases.Format6} {
+	for _, commit := range []string{releases.Format1, releases.Format2, releases.Format3, releases.Format4, releases.Format5, releases.Format6, releases.Format7} {
 		t.Run(commit, func(t *testing.T) {
 			release := buildRelease(t, commit)
 			c, folder := release.start(t), t.TempDir()

@@ -56,7 +56,7 @@ func (c *cluster) forgetEdges() error {
 }
 
 func TestASuccessorStopsAParentOfTheLastRelease(t *testing.T) {
-	release := buildRelease(t, releases.Format6)
+	release := buildRelease(t, releases.Format7)
 	for _, by := range []string{"signer", "restore finish --timeout 50s"} {
 		t.Run(by, func(t *testing.T) {
 			parent := release.startAs(t, local.Options{Replicas: 3, Edges: 1})

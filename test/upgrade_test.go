@@ -65,7 +65,7 @@ func (u *upgrade) checkpoint() {
 }
 
 func TestRollingUpgradeUnderLoad(t *testing.T) {
-	today, release := localtest.Binary(t), buildRelease(t, releases.Format6)
+	today, release := localtest.Binary(t), buildRelease(t, releases.Format7)
 	c := release.start(t)
 	release.run(c, "credential", "revoke", "stolen", "--allow-unknown")
 	u := &upgrade{c, release.startClients(c), c.startWriting(lightTraffic)}
@@ -84,7 +84,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 		}
 		return nil
 	})
-	u.statusSays("format 7 begins once this version runs on every connected edge")
+	u.statusSays("format 8 begins once this version runs on every connected edge")
 
 	// So far it can be rolled back, and the release reads what today's build has stored.
 	u.restartAs(release.binary, u.Edges[0])
@@ -105,12 +105,12 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	u.command(argv("handover --to 0"))
 	u.old.progress()
 	u.command(argv("handover --to 1"))
-	u.statusSays("format 7 begins once this version runs on replica-0")
+	u.statusSays("format 8 begins once this version runs on replica-0")
 	valve := client.Write{Topic: "valves/7", Payload: []byte("open"), Deadline: time.Now().Add(time.Hour)}
 	_, err := u.client("control", 1).PublishWrite(u.ctx(), valve)
 	u.must(err)
 	u.restartAs(today, u.Replicas[0].Node)
-	u.eventually("the cluster is in format 7", u.format)
+	u.eventually("the cluster is in format 8", u.format)
 	u.old.progress()
 	release.run(c, "status", "--wait")
 	release.run(c, "credential", "revoke", "stolen-later", "--allow-unknown")
@@ -132,7 +132,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	}
 }
 
-// expectNoWayBack starts the release on a folder of format 7. It must stop without harm.
+// expectNoWayBack starts the release on a folder of format 8. It must stop without harm.
 func (u *upgrade) expectNoWayBack(release release, today string) {
 	if crashes := u.Crashes(); len(crashes) > 0 {
 		u.t.Fatal(crashes)
@@ -143,7 +143,7 @@ func (u *upgrade) expectNoWayBack(release release, today string) {
 	u.must(r.Start())
 	code, err := r.Wait(u.ctx())
 	if u.must(err); code == 0 || !strings.Contains(r.LogTail(), "version") {
-		u.t.Errorf("the release ended with %d on a folder of format 7:\n%s", code, r.LogTail())
+		u.t.Errorf("the release ended with %d on a folder of format 8:\n%s", code, r.LogTail())
 	}
 	u.restartAs(today, r.Node)
 	if s := u.status(r); !s.Whole || s.Counters.Transfers > 0 {

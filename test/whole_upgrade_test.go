@@ -172,7 +172,7 @@ func (r release) install(t *testing.T, groups int) *installation {
 func TestAWholeInstallationIsUpgradedAndRolledBackThroughKills(t *testing.T) {
 	for _, groups := range []int{1, 2} {
 		t.Run(fmt.Sprint(groups, " groups"), func(t *testing.T) {
-			today, release := localtest.Binary(t), buildRelease(t, releases.Format6)
+			today, release := localtest.Binary(t), buildRelease(t, releases.Format7)
 			in := release.install(t, groups)
 			copyAs := func(binary string) {
 				for _, n := range in.standby.allNodes() {
@@ -187,7 +187,7 @@ func TestAWholeInstallationIsUpgradedAndRolledBackThroughKills(t *testing.T) {
 
 			copyAs(today)
 			in.killAndStartAs(today, others...)
-			in.awaitFormat(wire.Format6)
+			in.awaitFormat(wire.Format7)
 
 			back := slices.Clone(others)
 			slices.Reverse(back)

@@ -13,7 +13,7 @@ import (
 func TestAnEdgeFromBeforeTheLastReleaseIsRefused(t *testing.T) {
 	c := newCluster(t, func(c *Config) { c.Format = wire.OldestFormat })
 	for speaks := wire.Format1; speaks <= wire.LatestFormat; speaks++ {
-		if _, err := c.primary().Connect(speaks, func([]byte) {}); errors.Is(err, ErrOldFormat) != (speaks < wire.Format6) {
+		if _, err := c.primary().Connect(speaks, func([]byte) {}); errors.Is(err, ErrOldFormat) != (speaks < wire.Format7) {
 			t.Errorf("an edge that speaks format %d got %v", speaks, err)
 		}
 	}

@@ -23,10 +23,10 @@ func TestAnEdgeGoesBackToTheFormatOfRestoredReplicas(t *testing.T) {
 	}
 }
 
-// A replica of 0.6.0 serves format 5, whose rules this edge no longer keeps.
-func TestAnEdgeSendsNothingToAPrimaryInFormat5(t *testing.T) {
+// A replica of 0.7.0 serves format 6, whose rules this edge no longer keeps.
+func TestAnEdgeSendsNothingToAPrimaryInFormat6(t *testing.T) {
 	u := New(Config{Replicas: 1, MaxBatchBytes: 1 << 10}, nil)
-	u.state(0, 0, &wire.State{Serving: true, Primary: true, Format: wire.Format5, Commit: 9, Clock: 1})
+	u.state(0, 0, &wire.State{Serving: true, Primary: true, Format: wire.Format6, Commit: 9, Clock: 1})
 	if u.cluster.primary != NoReplica || u.Commit() != 0 {
 		t.Errorf("it follows replica %d, at commit %d", u.cluster.primary, u.Commit())
 	}

@@ -58,7 +58,7 @@ type cluster struct {
 func (u *Uplink) state(now time.Duration, from int, m *wire.State) {
 	cl := &u.cluster
 	r := &cl.replicas[from]
-	if m.Format == wire.OldestFormat-1 { // a replica of 0.6.0 serves such a log, and this edge waits for its switch
+	if m.Format == wire.OldestFormat-1 { // a replica of 0.7.0 serves such a log, and this edge waits for its switch
 		m.Serving, m.Primary, m.Clock = false, false, 0
 	}
 	if !r.up || m.Leaderless || !m.Serving {

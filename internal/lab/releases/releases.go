@@ -17,6 +17,7 @@ const (
 	Format4 = "c38d5cd4" // 0.4.0
 	Format5 = "d6833629" // 0.5.0
 	Format6 = "9cc0fc74" // 0.6.0
+	Format7 = "4935ae46" // 0.7.0
 )
 
 // A Source is the folder that has a release's source.

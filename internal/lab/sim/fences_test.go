@@ -408,25 +408,6 @@ func TestOnlyReplicasThatAWorkingGroupMissesAreFenced(t *testing.T) {
 	}
 }
 
-// Release 0.6.0 could not read an excuse, and would not save whom its votes take back.
-func TestFencesWaitForFormat7(t *testing.T) {
-	t.Parallel()
-	p := planOf(5)
-	p.VSR.FenceAfter, p.UpgradeBy = storyFence, time.Hour
-	script(t, p, func(w *World, cast []*machine) {
-		back := w.lose(false, cast[3:]...)
-		w.runFor(10 * storyFence)
-		w.expect(w.Paths["fence: made"] == 0, "nobody was fenced")
-		back()
-		for _, m := range cast {
-			m.format = wire.LatestFormat
-		}
-		cutPower(cast)
-		w.until("the format had risen", func() bool { return w.oracle.reference.Format() == wire.Format7 })
-		w.fence(false, cast[3:]...)()
-	})
-}
-
 // The old machine was fenced before it was shut out, so it has missed both.
 func TestAFencedReplicaMovesWhileItsOldProcessRunsOn(t *testing.T) {
 	t.Parallel()

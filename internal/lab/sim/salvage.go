@@ -37,7 +37,7 @@ func (w *World) salvageTwice() {
 	m.checkRetained()
 	survivor := m.fs.Clone(w.rand.Uint64())
 	w.self.after(w.while(), func() {
-		w.salvageDamaged(m, survivor)
+		w.salvageDamaged(m, survivor, 0)
 		first := w.salvage(m, survivor, time.Minute)
 		if first == nil {
 			return

@@ -12,10 +12,10 @@ import (
 	"corvale.example/harrowgate/internal/replica/logread"
 )
 
-// salvageDamaged spoils some of a survivor's log, and salvages that. It has random numbers of its own.
-func (w *World) salvageDamaged(m *machine, survivor *vfs.Mem) {
+// salvageDamaged spoils some of a survivor's log, and salvages that. It has random numbers of its own, which differ by draw.
+func (w *World) salvageDamaged(m *machine, survivor *vfs.Mem, draw uint64) {
 	_, whole := m.inspect(survivor)
-	r, damaged := rand.New(rand.NewPCG(whole.Head.Sum, 0)), survivor.Clone(1)
+	r, damaged := rand.New(rand.NewPCG(whole.Head.Sum, draw)), survivor.Clone(1)
 	names, _ := damaged.List()
 	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "log-") })
 	if len(names) == 0 {

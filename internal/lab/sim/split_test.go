@@ -249,8 +249,10 @@ func TestADamagedDiskOfAParentIsSalvagedBeforeItsChildServes(t *testing.T) {
 		w.until("the fork was committed", s.forked)
 		w.put()
 		w.runFor(time.Second)
-		w.salvageDamaged(old[0], old[0].fs.Clone(1))
-		w.expect(w.Paths["salvage: over a hole"] == 1, "the salvage has crossed a hole in the log")
+		for draw := range uint64(16) { // some damage falls where nothing is stored
+			w.salvageDamaged(old[0], old[0].fs.Clone(1), draw)
+		}
+		w.expect(w.Paths["salvage: over a hole"] > 0, "a salvage has crossed a hole in the log")
 		for _, m := range s.machines {
 			m.start()
 		}

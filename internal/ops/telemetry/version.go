@@ -3,7 +3,7 @@ package telemetry
 import "runtime/debug"
 
 // version is the number of this version. scripts/release reads it from this line.
-const version = "0.7.0"
+const version = "0.8.0"
 
 // Version returns the number of this version.
 func Version() string { return version }

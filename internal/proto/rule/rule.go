@@ -240,3 +240,10 @@ const (
 	NumberedCatalogs Rule = 7 // a backup stores each catalog under a new name
 	Volumes          Rule = 7 // a backup stores the log in blocks, and an index of its topics
 )
+
+// The rules of format 8.
+const (
+	// Upgrades.
+
+	StopFromFormat6 Rule = 8 // a log that comes straight from format 6 has stopped for that, and overlooks the clock's jump
+)

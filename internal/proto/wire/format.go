@@ -18,12 +18,13 @@ const (
 	Format5
 	Format6
 	Format7
+	Format8
 
 	// OldestFormat is the lowest in which this build works with other nodes and serves clients.
 	// It applies a stored log of an earlier one, and then turns to LatestFormat at once.
-	OldestFormat = Format6
+	OldestFormat = Format7
 	// LatestFormat is the highest that this build understands.
-	LatestFormat = Format7
+	LatestFormat = Format8
 )
 
 // ErrLaterRelease ends the error for a log entry or a backup that only a later release can read.
@@ -31,7 +32,7 @@ const (
 var ErrLaterRelease = errors.New("so upgrade it")
 
 // TooOld names, in messages, the releases that do not know OldestFormat.
-const TooOld = "a version before 0.6.0"
+const TooOld = "a version before 0.7.0"
 
 // The TLS application protocols. By each, a peer shows that it understands a
 // format and the frames that came with it.
@@ -42,15 +43,18 @@ const (
 	ALPN5 = "harrowgate/5"
 	ALPN6 = "harrowgate/6"
 	ALPN7 = "harrowgate/7"
+	ALPN8 = "harrowgate/8"
 )
 
 // Protocols returns the application protocols that a node speaks, newest first.
-func Protocols() []string { return []string{ALPN7, ALPN6, ALPN5, ALPN4, ALPN3, ALPN} }
+func Protocols() []string { return []string{ALPN8, ALPN7, ALPN6, ALPN5, ALPN4, ALPN3, ALPN} }
 
 // FormatSpoken returns the highest format that a peer understands, given the
 // protocol that its TLS handshake chose.
 func FormatSpoken(negotiated string) Format {
 	switch negotiated {
+	case ALPN8:
+		return Format8
 	case ALPN7:
 		return Format7
 	case ALPN6:

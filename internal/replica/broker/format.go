@@ -22,7 +22,9 @@ func (b *Broker) enterFormat(format wire.Format) {
 	if old.Has(rule.ReleaseByTopic) && !old.Has(rule.UnsureRegisterKeepsRecords) && format.Has(rule.AwaitedRegister) {
 		b.topicLog.Register().Await()
 	}
-	stopped := !old.Has(rule.CountedClockJumps) && format.Has(rule.FarDeadlines) || !old.Has(rule.FarDeadlines) && format.Has(rule.StopFromFormat5)
+	stopped := !old.Has(rule.CountedClockJumps) && format.Has(rule.FarDeadlines) ||
+		!old.Has(rule.FarDeadlines) && format.Has(rule.StopFromFormat5) ||
+		!old.Has(rule.StopFromFormat5) && format.Has(rule.StopFromFormat6)
 	if stopped && old.Has(rule.Deadlines) {
 		b.dates.AllowForUpgradeStop()
 	}

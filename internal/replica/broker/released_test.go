@@ -31,7 +31,7 @@ type releasedStep struct {
 // Replicas of the last release and of this build apply one log during an upgrade. Here the release's own
 // simulator makes the logs, and this build must reach the same digests and write the same checkpoints.
 func TestAReleasesLogsGiveItsState(t *testing.T) {
-	source := releases.Unpack(t, releases.Format6)
+	source := releases.Unpack(t, releases.Format7)
 	recorder, err := filepath.Abs("testdata/record.go.txt")
 	if err != nil {
 		t.Fatal(err)

@@ -86,9 +86,9 @@ func TestAFarDeadlineIsTakenUnlessTheLogMayHaveGoneBack(t *testing.T) {
 // refusalAfterAJump is refusalOf for a deadline that was so far ahead before the cluster lost count of the time.
 func refusalAfterAJump(t *testing.T, ahead time.Duration) uint64 {
 	p := newPrimary2(nil)
-	p.upgradeTo(wire.Format5)
-	p.upgradeTo(wire.Format6) // one format at a time, so without a stop
-	p.upgradeTo(wire.LatestFormat)
+	for format := wire.Format5; format <= wire.LatestFormat; format++ { // one at a time, so without a stop
+		p.upgradeTo(format)
+	}
 	deadline := p.head.Clock + millis(ahead)
 	p.head.Clock += millis(wire.ClockJump)
 	p.retime(func(t *Timing) { t.Skipped = wire.ClockJump })
@@ -127,6 +127,19 @@ func TestAFarDeadlineIsTakenAfterTheUpgradesJumpAlone(t *testing.T) {
 	jump()
 	if got := p.refusalOf(t, p.head.Clock+millis(wire.ClockJump)); got != wire.RefusedTimeUnknown {
 		t.Errorf("after another jump it got reason %d", got)
+	}
+}
+
+func TestAFarDeadlineIsTakenAfterTheStopsOfTwoUpgrades(t *testing.T) {
+	p := newPrimary2(nil)
+	p.upgradeTo(wire.Format4)
+	for _, format := range []wire.Format{wire.Format6, wire.Format8} {
+		p.upgradeTo(format)
+		p.head.Clock += millis(wire.ClockJump)
+		p.retime(func(t *Timing) { t.Skipped += wire.ClockJump })
+	}
+	if got := p.refusalOf(t, p.head.Clock+millis(wire.ClockJump)); got != 0 {
+		t.Errorf("it got reason %d", got)
 	}
 }
 

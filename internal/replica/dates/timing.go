@@ -21,7 +21,7 @@ type Timing struct {
 type timing struct {
 	skipped, margin uint64
 	countedFrom     uint64 // the clock at its last jump
-	byUpgrade       uint64 // the part of skipped that is due to the stop for an upgrade; from format 6 on
+	byUpgrade       uint64 // the part of skipped that is due to stops for upgrades; from format 6 on
 }
 
 // Timing returns it as of the last command.
@@ -50,7 +50,7 @@ func (c *Clock) DoubtUncountedJumps() {
 
 // AllowForUpgradeStop runs when a log passes over a format without serving in it. Every node has stopped for that, so the clock jumps once.
 func (c *Clock) AllowForUpgradeStop() {
-	c.timing.byUpgrade = uint64(wire.ClockJump.Milliseconds())
+	c.timing.byUpgrade += uint64(wire.ClockJump.Milliseconds())
 }
 
 // JudgeDeadline returns why a write is refused for its deadline, or 0.

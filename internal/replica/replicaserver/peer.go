@@ -111,7 +111,7 @@ func (s *server) routePatience() time.Duration {
 
 func (s *server) awaitPulses(c *conn, r *route) error {
 	pulse := make([]byte, pulseSize)
-	wait := s.routePatience() + max(0, r.pulsePeriod(c)-rarePulsePeriod)
+	wait := s.routePatience() + max(0, r.pulsePeriod()-rarePulsePeriod)
 	for {
 		if err := c.socket.SetReadDeadline(time.Now().Add(wait)); err != nil {
 			return err
@@ -167,7 +167,7 @@ func (s *server) servePeer(ctx context.Context, c *conn) error {
 		timer := procs.NewTimer(0)
 		defer timer.Stop()
 		for c.send(s.pulse()) == nil {
-			timer.Reset(steady.UntilNext(r.pulsePeriod(c)))
+			timer.Reset(steady.UntilNext(r.pulsePeriod()))
 			select {
 			case <-ctx.Done():
 				return

@@ -58,11 +58,11 @@ func newPeers(count int) []peer {
 func (r *route) extra() bool { return vsr.Channel(r.number) >= vsr.Channels }
 
 // pulsePeriod returns the time between the pulses on one of the route's connections.
-func (r *route) pulsePeriod(c *conn) time.Duration {
+func (r *route) pulsePeriod() time.Duration {
 	switch {
 	case r.channel == vsr.ChannelControl:
 		return pulsePeriod
-	case r.extra() && c.speaks > wire.OldestFormat: // version 0.6.0 does not wait so long
+	case r.extra():
 		return extraPulsePeriod
 	}
 	return rarePulsePeriod

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -62,9 +63,9 @@ func samplesOf7() []Message {
 
 func flat(m Message) []byte { return bytes.Join(Encode(m, MessageVersion), nil) }
 
-// Version 6 is what release 0.6.0 speaks.
+// Version 7 is what release 0.7.0 speaks.
 func TestMessagesKeepTheirBytes(t *testing.T) {
-	for version, messages := range map[uint8][]Message{6: append(samples(), newerSamples()...), 7: samplesOf7()} {
+	for version, messages := range map[uint8][]Message{7: slices.Concat(samples(), newerSamples(), samplesOf7())} {
 		var got strings.Builder
 		for _, m := range messages {
 			b := bytes.Join(Encode(m, version), nil)
