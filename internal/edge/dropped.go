@@ -51,8 +51,3 @@ func ranNothing(a *wire.Answer) bool {
 	decided := func(r wire.Reply) bool { return r.Result != wire.RetryLater && r.Result != wire.Gap }
 	return a.Result == wire.RetryLater || a.Result == wire.OK && len(a.Replies) > 0 && !slices.ContainsFunc(a.Replies, decided)
 }
-
-// answerTo gives the command another asker. That one must not be told that it was dropped, if a copy of the first request may yet run.
-func (cmd *command) answerTo(asker Asker) {
-	cmd.asker, cmd.resent = asker, cmd.resent || mayBeCopied(cmd.asker)
-}

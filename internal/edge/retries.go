@@ -114,8 +114,7 @@ func (cs *commands) adopt(conn *Conn, r *Request, asker Asker) bool {
 	if from, to := cred.inFlight.fresh(cmd.conn, r); from < to {
 		return false
 	}
-	cmd.conn, cmd.slots = conn, cred.inFlight.mark(conn, r)
-	cmd.answerTo(asker)
+	cmd.conn, cmd.asker, cmd.slots = conn, asker, cred.inFlight.mark(conn, r)
 	return true
 }
 
@@ -128,7 +127,7 @@ func (cred *credential) redirect(conn *Conn, r *Request, asker Asker) {
 	}
 	for cmd := cred.latest; cmd != nil; cmd = cmd.earlier {
 		if cmd.conn == conn && r.first-cmd.first < wire.RequestNum(cmd.writes) {
-			cmd.answerTo(asker)
+			cmd.asker = asker
 			return
 		}
 	}

@@ -18,7 +18,10 @@ func (b *bench) sendToFullPrimary() uint64 {
 }
 
 func (b *bench) sentBatch() uint64 {
-	frame, _, err := wire.Split(b.core.Uplink.AppendOutbound(b.now, nil, 0), wire.MaxFrame)
+	frame, rest, err := wire.Split(b.core.Uplink.AppendOutbound(b.now, nil, 0), wire.MaxFrame)
+	for err == nil && frame != nil && frame.Type() != wire.TypeBatch {
+		frame, rest, err = wire.Split(rest, wire.MaxFrame)
+	}
 	b.must(err)
 	var batch wire.Batch
 	b.must(batch.Decode(frame.Body()))
@@ -116,6 +119,52 @@ func TestOnlyAGatewayOfFormat6IsToldWhatAFullDiskDropsInItsSession(t *testing.T)
 			if got != want {
 				t.Errorf("after %v, a gateway of format %d is told %+v", result, speaks, got)
 			}
+		}
+	}
+}
+
+// The registration waits for a slot, and is told so. Its gateway's repeats then get the answers.
+func TestARepeatOfAWaitingRegistrationBringsNoWordOfADatagramThatAnotherEdgeCouldTake(t *testing.T) {
+	for _, firstIsMarked := range []bool{false, true} {
+		b, keys, submit := newBench(t), new(seal.Keys), write("meter", 1)
+		submit.Nonce, submit.Tenure = wire.VoucherNonce([4]byte{1}, 7, 1), wire.Lease
+		ticket := b.desk.Ticket(b.ring, b.unix(), &edge.Identity{Name: "meter", Speaks: wire.Format5}, firstSecond+seal.Period, keys)
+		pass, err := seal.NewPass(b.unix(), new(wire.Greeting), ticket, keys, random)
+		b.must(err)
+		g := gateway{b, seal.NewSender(pass, 1, random)}
+		later := wire.Answer{Result: wire.RetryLater, RetryAfter: 100, Nonce: submit.Nonce, First: 1}
+		refuse := func(batch uint64) {
+			b.must(b.core.Uplink.Frame(b.now, 0, (&wire.Answers{ID: batch, Frames: later.Append(nil)}).Append(nil)))
+		}
+		full := func(credits uint32) {
+			state := b.primary.State(1)
+			state.Full, state.Credits = true, credits
+			b.must(b.core.Uplink.Frame(b.now, 0, state.Append(nil)))
+		}
+		if full(0); firstIsMarked {
+			g.sender.Met(0, ticket.Edge)
+		}
+		g.arrive(g.seal(submit))
+		refuse(b.sentBatch()) // the probe
+		for end := b.now + terms.Patience; b.now <= end; b.now += edge.TickInterval {
+			full(0)
+			b.core.Tick(b.now)
+		}
+		b.core.Tick(b.now)
+		g.sender.Met(0, ticket.Edge)
+		g.arrive(g.seal(submit))
+		refuse(b.sentBatch()) // another probe
+		full(1)
+		later.Taken = true
+		refuse(b.sentBatch())
+		dropped := 0
+		for _, datagram := range g.replies() {
+			if g.sender.Open(seal.Clock{Now: g.now, Unix: g.unix()}, datagram).Frame.Type() == wire.TypeDropped {
+				dropped++
+			}
+		}
+		if want := 1 + int(wire.Flag(firstIsMarked, 1)); dropped != want {
+			t.Errorf("%d of two copies are called dropped, and %d have this edge's mark", dropped, want)
 		}
 	}
 }
