@@ -19,6 +19,7 @@ type reply struct {
 	start, end int // of its frame
 	mark       uint16
 	hint       bool
+	rivalled   bool // see Rivalled
 	claim      Claim
 	keptFor    time.Duration // see KeptFor
 }
@@ -70,6 +71,9 @@ func (p *Parcel) Len() int { return len(p.replies) }
 // KeptFor returns 0 if reply i is to be sent. Otherwise it ends a listener's registration, which
 // lasts so long. It is to be kept, and sent only by a later run of the edge, which will lack its keys.
 func (p *Parcel) KeptFor(i int) time.Duration { return p.replies[i].keptFor }
+
+// Rivalled reports whether reply i is kept for a registration that an earlier arrival with the same id may have overtaken.
+func (p *Parcel) Rivalled(i int) bool { return p.replies[i].rivalled }
 
 // Claim returns that of reply i.
 func (p *Parcel) Claim(i int) Claim { return p.replies[i].claim }

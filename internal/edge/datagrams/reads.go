@@ -92,7 +92,7 @@ func (d *Desk) permit(a *Arrival, k *asker, request *reads.Request) {
 	if m := &a.listen; a.registers() {
 		prefix := string(m.Prefix)
 		r.registration = reads.Registration{
-			Reader: request.Reader, ID: m.ID, After: m.After, Lasts: time.Duration(m.Seconds) * time.Second,
+			Reader: request.Reader, ID: m.ID, Sent: a.sealed.Time, After: m.After, Lasts: time.Duration(m.Seconds) * time.Second,
 			Prefix: prefix, Stem: reads.StemOf(prefix, a.identity.Topics), Reliable: k.route.Line != nil, Quiet: m.Quiet, Standby: m.Standby,
 			OneGroup: request.OneGroup, Lead: reads.Lead{Place: request.Place(), Revocations: request.Revocations},
 		}
@@ -148,10 +148,11 @@ func (r *Readers) Start(now time.Duration, read *Read) {
 	switch {
 	case read.isCopy:
 		// The wake-ups go to whoever brought the first copy, so any other must not rely on them.
-		first, _ := r.core.WakerOf(read.registration.Reader, read.registration.ID).(*caller)
-		if first != nil && first.way.back.Echo == c.way.back.Echo && first.way.route != c.way.route && first.copies < maxCopies {
-			first.copies++
-			c.Tell(wire.News{Result: wire.RetryLater})
+		for waker := range r.core.Wakers(read.registration.Reader, read.registration.ID) {
+			if first, _ := waker.(*caller); first != nil && first.way.back.Echo == c.way.back.Echo && first.way.route != c.way.route && first.copies < maxCopies {
+				first.copies++
+				c.Tell(wire.News{Result: wire.RetryLater})
+			}
 		}
 	case read.collect == nil:
 		c.way.back.Shrink()
@@ -159,19 +160,23 @@ func (r *Readers) Start(now time.Duration, read *Read) {
 		if read.kind == wire.TypeAwait {
 			m.Lead.Bringer = bringer{c, read.term}
 		}
-		if r.core.Listen(now, m, c); r.KeepsDismissals && !m.Reliable && m.Lasts > 0 && r.core.WakerOf(m.Reader, m.ID) == reads.Waker(c) {
-			r.stageDismissal(read.way, min(m.Lasts, wire.MaxListen))
+		if r.core.Listen(now, m, c); r.KeepsDismissals && !m.Reliable && m.Lasts > 0 {
+			r.stageDismissal(c, read)
 		}
 	default:
 		r.core.Ask(now, reads.NewClient(c), read.collect)
 	}
 }
 
-// stageDismissal makes the reply that ends a registration by UDP: see Parcel.KeptFor.
-func (r *Readers) stageDismissal(w way, lasts time.Duration) {
-	w.back.SkipToLast()
-	if r.parcel.stage(&w, &wire.News{Result: wire.RetryLater}, Claim{}) {
-		r.parcel.replies[r.parcel.Len()-1].keptFor = lasts
+// stageDismissal makes the reply that ends a registration by UDP, if the core has kept that: see Parcel.KeptFor.
+func (r *Readers) stageDismissal(c *caller, read *Read) {
+	m, w, kept, rivalled := &read.registration, read.way, false, false
+	for waker := range r.core.Wakers(m.Reader, m.ID) {
+		kept, rivalled = kept || waker == reads.Waker(c), rivalled || waker != reads.Waker(c)
+	}
+	if w.back.SkipToLast(); kept && r.parcel.stage(&w, &wire.News{Result: wire.RetryLater}, Claim{}) {
+		last := &r.parcel.replies[r.parcel.Len()-1]
+		last.keptFor, last.rivalled = min(m.Lasts, wire.MaxListen), rivalled
 		r.staged()
 	}
 }

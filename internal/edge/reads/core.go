@@ -363,7 +363,7 @@ func (c *Core) Stats() Stats {
 	s := c.stats
 	s.Readers, s.Watched, s.HeldBytes, s.Barriers = len(c.timers), c.feed.watching(), c.held+c.slow.bytes, c.proof.asked
 	s.Leads = c.listeners.leads
-	s.Listeners, s.Unwoken = len(c.listeners.timers), c.wakeQueue.count+len(c.listeners.held)
+	s.Listeners, s.Unwoken = c.listeners.count(), c.wakeQueue.count+len(c.listeners.held)
 	if s.Woken > 0 { // the figures of all groups are added up
 		s.WakeRate = int(c.wakeRate.perSecond)
 	}

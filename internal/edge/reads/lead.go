@@ -120,8 +120,10 @@ func (c *Core) releaseStandbys() {
 
 // Have takes a credential's wire.Have.
 func (c *Core) Have(reader uint64, m wire.Have) {
-	if l := c.listeners.find(reader, m.ID); l != nil && l.standby && l.stem != nil {
-		l.after = max(l.after, m.After)
-		l.owed = l.owed && l.news.Newest > l.after
+	for l := range c.listeners.withID(reader, m.ID) {
+		if l.standby && l.stem != nil {
+			l.after = max(l.after, m.After)
+			l.owed = l.owed && l.news.Newest > l.after
+		}
 	}
 }

@@ -68,7 +68,7 @@ func TestNoPermitIsAskedForAGatewayThatMayHaveLostPowerSinceItRegistered(t *test
 		a := w.await(0)
 		w.pass(freshLead)
 		if w.fleetCommand("a", 0); !foreseen { // the read finds another record than the one that it was begun for
-			w.core.bring(w.core.listeners.find(1, 0))
+			w.core.bring(w.core.listeners.byReader[1])
 		}
 		if w.pass(10 * tick); w.handOver.Len() > 0 || len(a.brought) > 0 || len(a.news) != 2 || w.core.Stats().HeldBytes != 0 {
 			t.Errorf("the edge asks for %d permits, and gives it %+v and %+v", w.handOver.Len(), a.brought, a.news)

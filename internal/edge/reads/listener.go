@@ -37,6 +37,7 @@ type Waker interface {
 type Registration struct {
 	Reader         uint64 // the wire.ReaderOf its credential
 	ID             uint32
+	Sent           uint32 // its seal.Request.Time
 	After          wire.Commit
 	Lasts          time.Duration
 	Prefix, Stem   string
@@ -62,11 +63,12 @@ type registered struct {
 	due             time.Duration // when its timer is looked at, which may be sooner
 	repeatAt        time.Duration // when its wake-up is next repeated, or 0
 	timer           int32         // its place in listeners.timers
-	id              uint32
+	id, sent        uint32
 	copies          uint8 // of the news, so far
 	wakeUps         uint8 // that it has outlasted
 	reliable, quiet bool
 	standby         bool
+	rival           bool // see rivals.go
 	owed            bool // its news waits in Core.wakeQueue or listeners.held
 }
 
@@ -77,8 +79,12 @@ type listeners struct {
 	held     fifo[heldWakeUp]
 	repeats  [len(wakeGaps)]fifo[repeat] // by the gap that each waits out
 	leads    int
+	rivals   int
 	closed   bool // see Dismiss
 }
+
+// count leaves out the rivals, each of which is a further way to a listener that is counted.
+func (ls *listeners) count() int { return len(ls.timers) - ls.rivals }
 
 // Listen registers a listener, or tells it why not.
 func (c *Core) Listen(now time.Duration, r *Registration, waker Waker) {
@@ -89,15 +95,15 @@ func (c *Core) Listen(now time.Duration, r *Registration, waker Waker) {
 	if !ls.closed && !c.replicas.CutOff && (!r.OneGroup || !isDivided(c.groups, []byte(r.Prefix))) {
 		s, refusal = c.stemFor(r.Prefix, r.Stem), wire.Refused
 	}
-	replaced := ls.makeWay(r.Reader, r.ID)
-	if s == nil || replaced == nil && len(ls.timers) >= maxListeners {
+	replaced, known := ls.makeWay(r)
+	if s == nil || !known && ls.count() >= maxListeners {
 		if waker.Tell(wire.News{Result: refusal}); replaced != nil {
 			ls.remove(replaced)
 		}
 		return
 	}
 	l := ls.add(registered{
-		reader: r.Reader, id: r.ID, prefix: r.Prefix, after: r.After, waker: waker, reliable: r.Reliable, quiet: r.Quiet, standby: r.Standby,
+		reader: r.Reader, id: r.ID, sent: r.Sent, prefix: r.Prefix, after: r.After, waker: waker, reliable: r.Reliable, quiet: r.Quiet, standby: r.Standby,
 		stem: s, ends: now + min(r.Lasts, wire.MaxListen),
 	}, replaced)
 	// A revocation that has overtaken the request would never end a lead.
@@ -124,22 +130,6 @@ func (c *Core) Dismiss(most int) (left int) {
 		}
 	}
 	return len(ls.timers)
-}
-
-// WakerOf returns that of a credential's registration, or nil.
-func (c *Core) WakerOf(reader uint64, id uint32) Waker {
-	if l := c.listeners.find(reader, id); l != nil {
-		return l.waker
-	}
-	return nil
-}
-
-func (ls *listeners) find(reader uint64, id uint32) *registered {
-	l := ls.byReader[reader]
-	for l != nil && l.id != id {
-		l = l.older
-	}
-	return l
 }
 
 // answerListener gives a listener its first news, once its stem is watched.
@@ -231,22 +221,6 @@ func (c *Core) tendListeners(revoked []uint64) {
 	c.runListenerTimers()
 }
 
-// makeWay ends the registration that a new one replaces, if any. If that has the same id, it is
-// returned, and must be given to add or remove.
-func (ls *listeners) makeWay(reader uint64, id uint32) (replaced *registered) {
-	count := 0
-	for l := ls.byReader[reader]; l != nil; l = l.older {
-		if count++; l.id == id {
-			ls.silence(l)
-			return l
-		} else if count == maxOwnListeners {
-			l.waker.Tell(wire.News{Result: wire.RetryLater})
-			ls.remove(l)
-		}
-	}
-	return nil
-}
-
 // add returns the listener for a registration: the one that it replaces, or a new one.
 func (ls *listeners) add(fresh registered, replaced *registered) (l *registered) {
 	if ls.byPrefix == nil {
@@ -274,7 +248,10 @@ func (ls *listeners) add(fresh registered, replaced *registered) (l *registered)
 func (ls *listeners) silence(l *registered) {
 	ls.stopWaiting(l)
 	ls.endLead(l)
-	l.owed, l.repeatAt = false, 0
+	if l.rival {
+		ls.rivals--
+	}
+	l.owed, l.rival, l.repeatAt = false, false, 0
 }
 
 func (ls *listeners) stopWaiting(l *registered) {

@@ -30,13 +30,13 @@ func TestTheNextRunFindsTheListenersThatStillWait(t *testing.T) {
 	b := NewBook(dir)
 	b.Connected(endsAt(1))
 	b.Connected(endsAt(2))
-	b.Registered(Listener{endsAt(3), []byte("old")}, 200)
+	b.Registered(Listener{Ends: endsAt(3), Dismissal: []byte("old")}, 200)
 	b.mustSave(t)
 	b.Closed(endsAt(1))
-	b.Registered(Listener{endsAt(3), []byte("new")}, 200)
-	b.Registered(Listener{endsAt(4), []byte("end")}, 100)
+	b.Registered(Listener{Ends: endsAt(3), Dismissal: []byte("new")}, 200)
+	b.Registered(Listener{Ends: endsAt(4), Dismissal: []byte("end")}, 100)
 	b.mustSave(t)
-	expectFormer(t, dir, Listener{endsAt(2), []byte{}}, Listener{endsAt(3), []byte("new")})
+	expectFormer(t, dir, Listener{Ends: endsAt(2), Dismissal: []byte{}}, Listener{Ends: endsAt(3), Dismissal: []byte("new")})
 }
 
 func TestListenersAreKeptUntilARunHasRecalledThem(t *testing.T) {
@@ -46,10 +46,10 @@ func TestListenersAreKeptUntilARunHasRecalledThem(t *testing.T) {
 	first.mustSave(t)
 	second.Connected(endsAt(2))
 	second.mustSave(t)
-	expectFormer(t, dir, Listener{endsAt(1), []byte{}}, Listener{endsAt(2), []byte{}})
+	expectFormer(t, dir, Listener{Ends: endsAt(1), Dismissal: []byte{}}, Listener{Ends: endsAt(2), Dismissal: []byte{}})
 	second.recalled.Store(true)
 	second.mustSave(t)
-	expectFormer(t, dir, Listener{endsAt(2), []byte{}})
+	expectFormer(t, dir, Listener{Ends: endsAt(2), Dismissal: []byte{}})
 }
 
 func TestDamageCostsOnlyItsOwnRecord(t *testing.T) {
@@ -62,7 +62,7 @@ func TestDamageCostsOnlyItsOwnRecord(t *testing.T) {
 	if err := os.WriteFile(NewBook(dir).path, data[:len(data)-1], 0o600); err != nil {
 		t.Fatal(err)
 	}
-	expectFormer(t, dir, Listener{endsAt(1), []byte{}})
+	expectFormer(t, dir, Listener{Ends: endsAt(1), Dismissal: []byte{}})
 }
 
 func TestTheFileDoesNotGrowWithListenersThatComeAndGo(t *testing.T) {
@@ -77,4 +77,20 @@ func TestTheFileDoesNotGrowWithListenersThatComeAndGo(t *testing.T) {
 			t.Fatalf("the file is %+v: %v", info, err)
 		}
 	}
+}
+
+func TestARegistrationThatMayHaveOvertakenTheLastIsRecalledToo(t *testing.T) {
+	dir := t.TempDir()
+	b := NewBook(dir)
+	all := []Listener{
+		{Ends: endsAt(1), Dismissal: []byte("1st"), Rivalled: true},
+		{Ends: endsAt(1), Dismissal: []byte("2nd")},
+		{Ends: endsAt(1), Dismissal: []byte("3rd"), Rivalled: true},
+		{Ends: endsAt(1), Dismissal: []byte("4th"), Rivalled: true},
+	}
+	for i, l := range all {
+		b.Registered(l, 200+uint32(i))
+	}
+	b.mustSave(t)
+	expectFormer(t, dir, all[1:]...)
 }

@@ -28,6 +28,8 @@ type Listener struct {
 	Ends
 	// Dismissal is empty for a TCP connection. Otherwise it is the sealed datagram that ends the registration.
 	Dismissal []byte
+	// Rivalled says that the listener may be waiting on the registration before this one, which is then recalled too.
+	Rivalled bool
 }
 
 // Ways are an edge's means of reaching its former listeners.

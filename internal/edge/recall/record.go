@@ -12,10 +12,12 @@ import (
 //	| crc32c 4 | until 4 | version 1 | run 4 | edge 16+2 | client 16+2 | length 1 | dismissal |
 //
 // Little-endian. The checksum covers all that follows it. until is in the cluster's Unix seconds, and 0 for a listener that has gone.
+// A dismissal's until is odd if it is Listener.Rivalled. Such a record leaves the one before it standing, up to maxRivals in a row.
 type record []byte
 
 const (
-	version = 1
+	version   = 1
+	maxRivals = 32
 
 	untilAt, versionAt, runAt = 4, 8, 9
 	edgeAt, clientAt          = 13, 31
@@ -29,6 +31,9 @@ var (
 
 // appendRecord takes a Dismissal of under 256 bytes.
 func appendRecord(b []byte, run, until uint32, l Listener) []byte {
+	if len(l.Dismissal) > 0 && l.Rivalled != (until%2 == 1) {
+		until++
+	}
 	out := le.AppendUint32(append(le.AppendUint32(le.AppendUint32(b, 0), until), version), run)
 	for _, a := range [...]netip.AddrPort{l.Edge, l.Client} {
 		ip := a.Addr().As16()
@@ -54,13 +59,16 @@ func records(data []byte) (all []record) {
 
 // standing returns the newest records of the listeners that still wait at a date, oldest first, within so many bytes.
 func standing(all []record, date uint32, room int) (kept []record) {
-	seen := make(map[[dismissalAt - versionAt]byte]struct{})
+	met := make(map[[dismissalAt - versionAt]byte]int) // how many of each key, or over maxRivals once the rest are replaced
 	for _, r := range slices.Backward(all) {
 		key := [dismissalAt - versionAt]byte(r[versionAt:])
-		if _, replaced := seen[key]; replaced {
+		if met[key] > maxRivals {
 			continue
 		}
-		if seen[key] = struct{}{}; le.Uint32(r[untilAt:]) > date && len(r) <= room {
+		if met[key]++; !r.rivalled() {
+			met[key] = maxRivals + 1
+		}
+		if le.Uint32(r[untilAt:]) > date && len(r) <= room {
 			kept, room = append(kept, r), room-len(r)
 		}
 	}
@@ -70,9 +78,11 @@ func standing(all []record, date uint32, room int) (kept []record) {
 
 func (r record) run() uint32 { return le.Uint32(r[runAt:]) }
 
+func (r record) rivalled() bool { return r[lengthAt] > 0 && r[untilAt]%2 == 1 }
+
 func (r record) listener() Listener {
 	address := func(b []byte) netip.AddrPort {
 		return netip.AddrPortFrom(netip.AddrFrom16([16]byte(b)).Unmap(), le.Uint16(b[16:]))
 	}
-	return Listener{Ends{address(r[edgeAt:]), address(r[clientAt:])}, r[dismissalAt:]}
+	return Listener{Ends{address(r[edgeAt:]), address(r[clientAt:])}, r[dismissalAt:], r.rivalled()}
 }

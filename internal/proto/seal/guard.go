@@ -6,6 +6,9 @@ const (
 	Window = 30
 	// maxAhead is how far it may be ahead, which allows for edges that differ.
 	maxAhead = 10
+	// MostOvertaken is how much later a request's time can be than that of one which was sent after it, if a Guard
+	// takes both. The sender's estimate may have been put right between them.
+	MostOvertaken = Window + maxAhead
 	// maxRemembered bounds the ids of the past that a Guard keeps, at about 15 bytes
 	// each. Beyond it the oldest second is forgotten, and its requests count as stale.
 	maxRemembered = 4 << 20
