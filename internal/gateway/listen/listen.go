@@ -40,7 +40,7 @@ const (
 	Lines = posts + 1
 	// UDP stands for the datagram socket, in place of a line's number.
 	UDP = -1
-	// A hint shows that a ticket is dead only if the ticket is youngTicket old. An edge may lack a new key.
+	// A hint shows that a ticket is dead only if the ticket is youngTicket old, or no edge soon takes it. An edge may lack a new key.
 	youngTicket = 10 * time.Second
 )
 
@@ -88,7 +88,9 @@ type Listener struct {
 	sender  *seal.Sender // nil without a ticket
 	gotAt   time.Duration
 	doubted bool
-	trip    time.Duration // a mean of round trips
+	// hintedAt and takenAt are when it sent the first request that has got a hint since an edge took one, and the last that was taken.
+	hintedAt, takenAt time.Duration
+	trip              time.Duration // a mean of round trips
 
 	order []int // its own order of the edges, so that a lost edge's listeners spread
 	turn  int   // in order
@@ -133,7 +135,7 @@ func (l *Listener) Pass() *seal.Pass {
 
 // SetPass gives it a ticket.
 func (l *Listener) SetPass(now time.Duration, pass seal.Pass) {
-	l.now, l.gotAt, l.doubted, l.sender = now, now, false, seal.NewSender(pass, l.config.Edges, l.config.Secret)
+	l.now, l.gotAt, l.doubted, l.hintedAt, l.sender = now, now, false, 0, seal.NewSender(pass, l.config.Edges, l.config.Secret)
 	for i := range l.posts {
 		l.posts[i].short, l.posts[i].state, l.posts[i].due = untold, unregistered, now // it could not open the replies to its old requests
 	}
@@ -154,7 +156,11 @@ func (l *Listener) TicketWanted(now time.Duration) time.Duration {
 	if l.now = now; l.sender == nil || l.doubted {
 		return now
 	}
-	return now + l.sender.Until(l.clock(), l.Pass().Renew)
+	renew := now + l.sender.Until(l.clock(), l.Pass().Renew)
+	if l.hintedAt > l.takenAt {
+		return min(renew, l.hintedAt+2*l.Patience())
+	}
+	return renew
 }
 
 // Usable reports whether it can carry errands, and wake its reader in its way.
@@ -203,9 +209,15 @@ func (l *Listener) Receive(now time.Duration, line int, datagram []byte) Reply {
 	if p := l.postAt(r.Edge); r.Kind == seal.Again && p != nil {
 		p.short = untold // another version may have started there
 	}
+	if r.Kind == seal.Again || r.Kind == seal.Answered {
+		l.takenAt = max(l.takenAt, r.SentAt)
+	}
 	switch {
 	case r.Kind == seal.Ignored:
 	case r.Kind == seal.Hint:
+		if l.hintedAt <= l.takenAt {
+			l.hintedAt = r.SentAt
+		}
 		l.doubted = l.doubted || now-l.gotAt >= youngTicket || l.config.Way == ByWrites
 	case r.Kind == seal.Answered && r.Frame.Type() == wire.TypeError:
 		l.DropPass() // TLS will show whether the certificate itself is refused

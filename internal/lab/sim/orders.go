@@ -40,6 +40,8 @@ type controlRoom struct {
 	token              uint64
 	requests           []*wire.FleetRequest // unanswered
 	stopped            bool
+	badLinks           bool          // the valves', though all else has healed
+	lastHeldUp         time.Duration // by when every registration that a link has held up goes on
 }
 
 // An order is one fleet command. Its payload is its id.

@@ -257,6 +257,23 @@ func (c *controlRoom) finish() {
 	for _, v := range c.valves {
 		v.start()
 	}
+	c.awaitConfirmations()
+	c.listAll()
+	for _, o := range c.orders {
+		for _, r := range o.recipients {
+			if r.had && (!o.cancelled && o.expiry == 0 || r.permits == 1) && r.told != wire.FateDelivered && !r.exposed {
+				c.w.failf("%s has confirmed %s, and its fate is given as %v", r.valve.identity.Name, o.id, r.told)
+			}
+		}
+	}
+	c.checkHeardInTime()
+	c.stopped = true
+	for _, v := range c.valves {
+		v.stop()
+	}
+}
+
+func (c *controlRoom) awaitConfirmations() {
 	c.w.await(c.w.readLimit()+3*time.Second, func() string {
 		for _, o := range c.orders {
 			for _, r := range o.recipients {
@@ -267,16 +284,4 @@ func (c *controlRoom) finish() {
 		}
 		return ""
 	})
-	c.listAll()
-	for _, o := range c.orders {
-		for _, r := range o.recipients {
-			if r.had && (!o.cancelled && o.expiry == 0 || r.permits == 1) && r.told != wire.FateDelivered && !r.exposed {
-				c.w.failf("%s has confirmed %s, and its fate is given as %v", r.valve.identity.Name, o.id, r.told)
-			}
-		}
-	}
-	c.stopped = true
-	for _, v := range c.valves {
-		v.stop()
-	}
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"corvale.example/harrowgate/internal/edge/datagrams"
 	"corvale.example/harrowgate/internal/gateway/consumer"
@@ -18,6 +19,18 @@ type bedside struct {
 	way   listen.Way // 0 if it stays on TLS
 	lines [listen.Lines]*line
 	taps  []*seal.Tap // for each ticket of this run
+	sent  int         // datagrams, in this run
+	// heldUp is how long the link holds up its registrations, in a story.
+	heldUp time.Duration
+	// reached has the runs of edges that its datagrams have reached.
+	reached []*process
+}
+
+// A sending is a valve's datagram, with its number in the order in which the valve sent them.
+type sending struct {
+	valve    *valve
+	number   int
+	datagram []byte
 }
 
 // A line is a TCP connection that carries a valve's datagrams.
@@ -42,7 +55,7 @@ func (v *valve) prepareToSleep(config *consumer.Config) {
 func (v *valve) tendSleep() {
 	w, dice := v.room.w, v.room.dice
 	for number, l := range v.lines {
-		if l != nil && (l.server.dead || !w.healed && w.plan.FaultEvery > 0 && dice.IntN(200) == 0) {
+		if l != nil && (l.server.dead || v.room.linksAreBad() && dice.IntN(200) == 0) {
 			v.lines[number] = nil
 			v.core.LineClosed(v.proc.Now(), number)
 		}
@@ -58,8 +71,9 @@ func (v *valve) tendSleep() {
 			v.core.Lend(v.proc.Now(), &pass)
 		}
 	}
-	// One that is woken by UDP would notice a restarted edge only after minutes, so it writes too.
-	if e := pick(dice, w.edges...); v.way != listen.ByTCP && !e.proc.dead && !e.proc.paused && (v.way == listen.ByWrites || w.healed) {
+	// One that is woken by UDP would notice a restarted edge only after minutes, so it then writes too.
+	forgotten := v.way == listen.ByUDP && w.healed && slices.ContainsFunc(v.reached, func(run *process) bool { return run.dead })
+	if e := pick(dice, w.edges...); (v.way == listen.ByWrites || forgotten) && !e.proc.dead && !e.proc.paused {
 		v.core.Wrote(e.reads.core.Board().Newest(v.identity.Follow, nil), slices.Index(w.edges, e))
 	}
 }
@@ -75,8 +89,11 @@ func (v *valve) act(a listen.Action) {
 	w, run := v.room.w, v.proc
 	switch e := w.edges[a.Edge]; {
 	case a.Line == listen.UDP:
-		v.overUDP(e.proc, func() {
-			e.serveValve(v, datagrams.Route{}, a.Send, func(reply []byte) { v.overUDP(run, func() { v.receiveDatagram(listen.UDP, reply) }) })
+		sent, late := v.send(a.Send)
+		w.self.after(late, func() {
+			v.overUDP(e.proc, func() {
+				e.serveValve(sent, datagrams.Route{}, func(reply []byte) { v.overUDP(run, func() { v.receiveDatagram(listen.UDP, reply) }) })
+			})
 		})
 	case a.Close:
 		v.lines[a.Line] = nil
@@ -86,14 +103,30 @@ func (v *valve) act(a listen.Action) {
 	default:
 		l := v.lines[a.Line]
 		datagram, _, _ := seal.SplitLine(a.Send)
-		l.up.put(l.server, w.upTo(w.plan.Clients.Delay), func() {
+		sent, late := v.send(datagram)
+		l.up.put(l.server, late+w.upTo(w.plan.Clients.Delay), func() { // also once the valve has closed the line, as a kernel does
 			if len(datagram) == 0 {
 				l.Send(datagram)
 			} else {
-				l.edge.serveValve(v, datagrams.Route{Line: l}, datagram, l.Send)
+				l.edge.serveValve(sent, datagrams.Route{Line: l}, l.Send)
 			}
 		})
 	}
+}
+
+// linksAreBad reports whether valves' lines break, and their registrations are held up.
+func (c *controlRoom) linksAreBad() bool { return !c.w.healed && c.w.plan.FaultEvery > 0 || c.badLinks }
+
+// send numbers a datagram, and returns how long the link holds it up. Some registrations are overtaken by the valve's next.
+func (v *valve) send(datagram []byte) (_ sending, late time.Duration) {
+	w, frame := v.room.w, tapped(v.taps, datagram)
+	if frame != nil && (frame.Type() == wire.TypeListen || frame.Type() == wire.TypeAwait) {
+		if late = v.heldUp; v.room.linksAreBad() && v.room.dice.IntN(3) == 0 {
+			late = pick(v.room.dice, 30*ms, 300*ms, 1200*ms, 2500*ms)
+		}
+	}
+	v.sent, v.room.lastHeldUp = v.sent+1, max(v.room.lastHeldUp, w.now+late)
+	return sending{v, v.sent, datagram}, late
 }
 
 func (v *valve) overUDP(to *process, arrive func()) {
@@ -142,8 +175,11 @@ func tapped(taps []*seal.Tap, datagram []byte) wire.Frame {
 }
 
 // serveValve takes a valve's datagram, whose replies are to go to reply.
-func (e *edgeHost) serveValve(v *valve, route datagrams.Route, datagram []byte, reply func([]byte)) {
-	w, d, run := e.w, &e.desk, e.proc
+func (e *edgeHost) serveValve(sent sending, route datagrams.Route, reply func([]byte)) {
+	w, d, run, v, datagram := e.w, &e.desk, e.proc, sent.valve, sent.datagram
+	if !slices.Contains(v.reached, run) {
+		v.reached = append(v.reached, run)
+	}
 	if d.readers == nil {
 		d.toValves = map[uint64]func([]byte){}
 		d.readers = datagrams.NewReaders(e.reads.core, func() {
@@ -164,7 +200,7 @@ func (e *edgeHost) serveValve(v *valve, route datagrams.Route, datagram []byte, 
 	d.Receive(run.Now(), w.unix(), &a)
 	for _, read := range d.TakeReads() {
 		if frame := tapped(taps, datagram); frame != nil {
-			side.startRead(v, echo, frame, read)
+			side.startRead(sent, frame, read)
 		}
 	}
 	e.flush()

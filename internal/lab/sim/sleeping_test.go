@@ -203,3 +203,39 @@ func TestACommandIsBroughtByOneEdgeAndTheOthersAreToldSo(t *testing.T) {
 		}
 	})
 }
+
+// The link holds up what each valve sends after a command, until the valve has given up on that and registered again.
+func TestAValveWhoseRegistrationsChangePlacesHearsItsNextCommand(t *testing.T) {
+	t.Parallel()
+	for _, edges := range []int{1, 3} {
+		p := calmPlan()
+		p.Edges, p.ClockRate = edges, 1
+		script(t, p, func(w *World, _ []*machine) {
+			c := w.sleepingValves()
+			for _, heldUp := range []time.Duration{2500 * ms, 18 * time.Second} {
+				overtaken := w.Paths["sleep: a registration is overtaken"]
+				for _, v := range c.valves {
+					v.heldUp = heldUp
+				}
+				c.requireHeardWithin(1500 * ms)
+				for _, v := range c.valves {
+					v.heldUp = 0
+				}
+				w.runFor(heldUp + 2*time.Second)
+				w.expect(w.Paths["sleep: a registration is overtaken"] > overtaken, "a registration arrived after a later one")
+				c.requireHeardWithin(hearWithin)
+			}
+		})
+	}
+}
+
+func TestAValveWhoseNewTicketIsDeadAtEveryEdgeGetsAnother(t *testing.T) {
+	t.Parallel()
+	p := calmPlan()
+	p.Edges, p.ClockRate = 1, 1
+	script(t, p, func(w *World, _ []*machine) {
+		c := w.sleepingValves()
+		w.air.ring = w.air.ring.InEpoch(w.air.ring.Epoch+1).Draw(w.unix(), w.fill)
+		c.requireHeardWithin(hearWithin)
+	})
+}

@@ -3,9 +3,12 @@ package sim
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"corvale.example/harrowgate/internal/edge/datagrams"
 	"corvale.example/harrowgate/internal/edge/reads"
+	"corvale.example/harrowgate/internal/gateway/listen"
+	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -19,11 +22,12 @@ const (
 	queueTicks = 600
 )
 
-// A vigil is a registration, from when an edge has taken it until it ends.
+// A vigil is a registration, from when an edge has taken it until it ends, or until that edge takes one that the valve sent later.
 type vigil struct {
 	valve  *valve
 	listen wire.Listen
 	echo   uint64
+	number int // see sending
 	leads  bool
 
 	owed         wire.Commit // its newest record, while that is above listen.After
@@ -39,18 +43,21 @@ func (w *World) wakeRate(seed uint64) float64 {
 }
 
 // startRead starts a valve's read, and follows what that does to its registrations.
-func (s *readSide) startRead(v *valve, echo uint64, frame wire.Frame, read *datagrams.Read) {
+func (s *readSide) startRead(sent sending, frame wire.Frame, read *datagrams.Read) {
 	var m wire.Await
 	var have wire.Have
+	v := sent.valve
 	registers := frame.Type() == wire.TypeListen && m.Listen.Decode(frame.Body()) == nil || frame.Type() == wire.TypeAwait && m.Decode(frame.Body()) == nil
-	waker := func() reads.Waker { return s.core.WakerOf(wire.ReaderOf(wire.KeyOf(v.identity.Name)), m.ID) }
-	before := waker()
+	wakers := s.core.Wakers(wire.ReaderOf(wire.KeyOf(v.identity.Name)), m.ID)
+	before := slices.Collect(wakers)
 	s.e.desk.readers.Start(s.proc.Now(), read)
-	if registers && waker() != before {
-		s.vigils = slices.DeleteFunc(s.vigils, func(g *vigil) bool { return g.valve == v && g.listen.ID == m.ID })
-		if waker() != nil {
-			s.vigils = append(s.vigils, &vigil{valve: v, listen: m.Listen, echo: echo, leads: frame.Type() == wire.TypeAwait})
-		}
+	hasID := func(g *vigil) bool { return registers && g.valve == v && g.listen.ID == m.ID }
+	s.vigils = slices.DeleteFunc(s.vigils, func(g *vigil) bool { return hasID(g) && g.number < sent.number })
+	switch at := slices.IndexFunc(s.vigils, hasID); {
+	case at >= 0 && s.vigils[at].number > sent.number:
+		s.e.w.count("sleep: a registration is overtaken", 1)
+	case registers && slices.ContainsFunc(slices.Collect(wakers), func(k reads.Waker) bool { return !slices.Contains(before, k) }):
+		s.vigils = append(s.vigils, &vigil{valve: v, listen: m.Listen, echo: seal.EchoOf(sent.datagram), number: sent.number, leads: frame.Type() == wire.TypeAwait})
 	}
 	for _, g := range s.vigils {
 		if g.valve == v && frame.Type() == wire.TypeHave && have.Decode(frame.Body()) == nil && have.ID == g.listen.ID && g.listen.Standby {
@@ -113,6 +120,39 @@ func (s *readSide) checkVigils() {
 		}
 		if g.ticks > queueTicks || g.unmet > bringingTicks || g.unmet > sendingTicks && !g.leads {
 			w.failf("an edge has lost the wake-up of %s for record %d: it has %d waiting, after %d ticks", g.valve.identity.Name, g.owed, waiting, g.ticks)
+		}
+	}
+}
+
+// hearWithin is the promise to a listener.
+const hearWithin = 5 * time.Second
+
+// checkHeardInTime follows the faults, under which valves seldom sleep. It sends some commands over bad links, and waits until
+// those are confirmed and every late registration has arrived. Each sleeping valve must then hear one more in time.
+func (c *controlRoom) checkHeardInTime() {
+	w := c.w
+	if w.plan.FaultEvery == 0 || !slices.ContainsFunc(c.valves, func(v *valve) bool { return v.way == listen.ByTCP || v.way == listen.ByUDP }) {
+		return
+	}
+	c.badLinks = true
+	for range 3 {
+		c.send(0)
+		w.runFor(pick(c.dice, 100*ms, 700*ms, 1300*ms))
+	}
+	c.badLinks = false
+	w.runFor(max(c.lastHeldUp-w.now, 0) + w.plan.Clients.Delay)
+	c.awaitConfirmations()
+	o, storedAt := c.send(0), map[*recipient]time.Duration{}
+	for end := w.now + 2*hearWithin; w.now < end && slices.ContainsFunc(o.recipients, func(r *recipient) bool { return !r.had }); w.runFor(50 * ms) {
+		for _, r := range o.recipients {
+			switch {
+			case r.commit == 0 || r.had || r.exposed || r.valve.way == 0:
+			case storedAt[r] == 0:
+				w.count("sleep: a command is timed", 1)
+				storedAt[r] = w.now
+			case w.now > storedAt[r]+hearWithin:
+				w.failf("%s has not heard %s within %v", r.valve.identity.Name, o.id, hearWithin)
+			}
 		}
 	}
 }

@@ -4,6 +4,7 @@ const (
 	edgeListener  = "internal/edge/reads/listener.go"
 	edgeWakeQueue = "internal/edge/reads/wakequeue.go"
 	edgeLead      = "internal/edge/reads/lead.go"
+	edgeRivals    = "internal/edge/reads/rivals.go"
 	edgeStem      = "internal/edge/reads/stem.go"
 )
 
@@ -13,6 +14,8 @@ var sleepBugs = []bug{
 	{"sleep: a gateway is given only its newest command", "internal/edge/reads/excerpt.go", "rest[0]), previous", "rest[0]), previous&0"},
 	{"sleep: a gateway registers at two edges", "internal/gateway/listen/listen.go", "posts = 3", "posts = 2"},
 	{"sleep: a listener that is behind is registered", edgeListener, "m.Newest <= l.after && c.now < l.ends", "c.now < l.ends"},
+	{"sleep: a late registration replaces a newer one", edgeRivals, "int32(r.Sent-l.sent) > seal.MostOvertaken", "int32(r.Sent-l.sent) > -seal.MostOvertaken"},
+	{"sleep: a registration of the same second replaces a newer one", edgeRivals, "int32(r.Sent-l.sent) > seal.MostOvertaken", "int32(r.Sent-l.sent) > seal.MostOvertaken || r.Sent == l.sent"},
 	{"pacing: the last wake-up of a queue is dropped", edgeWakeQueue, "q.count == 1 {", "q.count <= 2 {"},
 	{"pacing: a flow that has had its turn gets no other", edgeWakeQueue, "		s := f.waiting.pop()\n", "		s := f.waiting.pop()\n		q.count, f.waiting = q.count-len(f.waiting), nil\n"},
 	{"pacing: a wake-up that waits is not told of a newer record", edgeListener, "	l.news, l.owed = news, true", "	if !l.owed {\n		l.news, l.owed = news, true\n	}"},
