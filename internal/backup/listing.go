@@ -91,7 +91,7 @@ func (w *Writer) ListArchive(ctx context.Context) (listed, whole bool, _ error) 
 // findLost lists a store, unless its catalog needs no volume. It returns the entries that have lost theirs.
 func findLost(ctx context.Context, store bucket.Store, before *catalog.Catalog) (*stock, archived.Claims, error) {
 	owedBy := func(all *catalog.Catalog) (archived.Claims, error) {
-		holds, err := readHolds(ctx, store)
+		holds, err := readHolds(ctx, store, all.Holds)
 		if IsDamage(err) { // which pruning and verify report
 			err = nil
 		}

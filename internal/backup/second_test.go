@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"corvale.example/harrowgate/internal/archive/volume"
 	"corvale.example/harrowgate/internal/backup"
+	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/replica/archived"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -226,13 +228,55 @@ func TestASalvageKeepsWhatItsGroupsHoldHadBefore(t *testing.T) {
 	}
 	proved := s.list().Proved()
 	for _, v := range proved[:2] {
-		s.must(backup.PutHold(t.Context(), s.w.store, 0, catalog.Hold{Cluster: "other", Claims: archived.Claims{{First: v.First, Last: v.Last}}}))
+		s.hold(s.w.store, &v)
 	}
+	s.readOn()
+	if s.must(s.read(&proved[0])); s.read(&proved[3]) == nil {
+		t.Error("nothing has been pruned")
+	}
+}
+
+func (s *second) hold(store bucket.Store, v *archived.Volume) {
+	_, err := backup.PutHold(s.w.t.Context(), store, 0, catalog.Hold{Cluster: "other", Claims: archived.Claims{{First: v.First, Last: v.Last}}})
+	s.must(err)
+}
+
+// readOn has the reader keep up, until the backup has pruned all that it may.
+func (s *second) readOn() {
 	for range 10 {
 		s.advance()
 		s.floor = s.head()
 		s.setList(s.list().Release(s.log[s.floor-1].Last))
 	}
+}
+
+// Each command sees the store as it was before the other wrote.
+func TestTwoHoldsThatAreStoredAtOnceBothCount(t *testing.T) {
+	s := newSecond(t, 1)
+	s.settings.Keep = 10 * time.Second
+	for range 10 {
+		s.advance()
+	}
+	proved, other := s.list().Proved(), &memory{objects: map[string][]byte{}}
+	s.hold(other, &proved[3])
+	s.hold(s.w.store, &proved[0])
+	maps.Copy(s.w.store.objects, other.objects)
+	s.readOn()
+	s.must(errors.Join(s.read(&proved[0]), s.read(&proved[3])))
+}
+
+func TestNeitherAListingThatLeavesAHoldOutNorAStrayObjectChangesWhatIsPruned(t *testing.T) {
+	s := newSecond(t, 1)
+	s.settings.Keep = 10 * time.Second
+	for range 10 {
+		s.advance()
+	}
+	proved := s.list().Proved()
+	s.w.store.objects[catalog.HoldPrefix], s.w.store.objects[catalog.HoldPrefix+".DS_Store"] = []byte{}, []byte("?")
+	s.hold(s.w.store, &proved[0])
+	s.advance()
+	s.w.store.unlisted, s.w.writer = catalog.HoldPrefix, nil
+	s.readOn()
 	if s.must(s.read(&proved[0])); s.read(&proved[3]) == nil {
 		t.Error("nothing has been pruned")
 	}

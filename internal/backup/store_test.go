@@ -34,6 +34,8 @@ type memory struct {
 	objects map[string][]byte
 	fate    func() fate // of the next call
 	changed func()
+	// unlisted is a prefix whose listings are wrongly empty.
+	unlisted string
 
 	late []func() error
 	gone bool
@@ -129,7 +131,7 @@ func (m *memory) List(_ context.Context, prefix, after string) iter.Seq2[string,
 			return
 		}
 		for _, name := range names {
-			if strings.HasPrefix(name, prefix) && name > after && !yield(name, nil) {
+			if strings.HasPrefix(name, prefix) && name > after && prefix != m.unlisted && !yield(name, nil) {
 				return
 			}
 		}

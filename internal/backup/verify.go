@@ -114,7 +114,7 @@ func (a *Archive) verify(ctx context.Context, all *catalog.Catalog) (Verdict, er
 // verifyArchive checks the objects that volumes need and no chain lists. Those may be the only copy of unread records.
 // It returns the arguments of Catalog.WholeTimes.
 func (a *Archive) verifyArchive(ctx context.Context, all *catalog.Catalog, v *Verdict) (archived.Claims, map[archived.Claim]time.Time, error) {
-	holds, err := readHolds(ctx, a.Store)
+	holds, err := readHolds(ctx, a.Store, all.Holds)
 	if v.Holds = slices.Sorted(maps.Keys(holds)); IsDamage(err) {
 		v.Faults = append(v.Faults, err.Error()+"; nothing is pruned until it is deleted")
 	} else if err != nil {

@@ -309,7 +309,7 @@ func (w *world) reportDamage(d catalog.Damage) {
 // expectOnlyHeldObjectsStay has the reader read everything, while another cluster holds one volume.
 func (m *metered) expectOnlyHeldObjectsStay() {
 	w, held := m.w, m.list().Proved()[len(m.list().Proved())/2]
-	err := backup.PutHold(w.t.Context(), w.store, 0, catalog.Hold{Cluster: "other", Claims: []archived.Claim{{First: held.First, Last: held.Last}}})
+	hold, err := backup.PutHold(w.t.Context(), w.store, 0, catalog.Hold{Cluster: "other", Claims: []archived.Claim{{First: held.First, Last: held.Last}}})
 	old := maps.Clone(w.store.objects)
 	pass := func() {
 		for range 8 {
@@ -340,7 +340,7 @@ func (m *metered) expectOnlyHeldObjectsStay() {
 				w.t.Fatalf("%s is never deleted", name)
 			}
 		}
-		delete(w.store.objects, catalog.HoldName("other", 0))
+		delete(w.store.objects, hold)
 		pass()
 	}
 }

@@ -110,12 +110,21 @@ func (w *Writer) Tidy(ctx context.Context, now time.Time) error {
 	if err != nil {
 		return err
 	}
-	holds, err := readHolds(ctx, w.store) // whoever stores a hold after this sees the pruned catalog
+	holds, err := readHolds(ctx, w.store, w.Catalog().Holds) // whoever stores a hold after this sees the pruned catalog
 	if err != nil {
 		return err
 	}
 	keeper := saved.Keeper(slices.Collect(maps.Values(holds))...)
-	t.look(func(c *catalog.Catalog) { c.ForgetPruned(slices.Collect(maps.Values(holds))...) }) // the next save stores that
+	t.look(func(c *catalog.Catalog) {
+		c.ForgetPruned(slices.Collect(maps.Values(holds))...) // the next save stores that
+		if names := slices.Sorted(maps.Keys(holds)); !slices.Equal(names, c.Holds) {
+			c.Holds = names
+			t.changes++
+		}
+	})
+	if err := t.save(ctx); err != nil {
+		return err
+	}
 	deleting, ctx := errgroup.WithContext(ctx)
 	deleting.SetLimit(inFlight)
 	for _, prefix := range append([]string{catalog.FactsPrefix, catalog.RevokedPrefix, catalog.StatePrefix}, catalog.PiecePrefixes...) {

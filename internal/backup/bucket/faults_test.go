@@ -144,3 +144,48 @@ func TestS3BehindAFaultyProxy(t *testing.T) {
 		t.Errorf("a server that takes every PUT gives %v", err)
 	}
 }
+
+// standIn opens a store whose server answers every request alike.
+func standIn(t *testing.T, answer http.HandlerFunc) Store {
+	server := httptest.NewServer(answer)
+	t.Cleanup(server.Close)
+	for name, value := range s3test.Keys {
+		t.Setenv(name, value)
+	}
+	return open(t, "s3://backups/grid?endpoint="+server.URL)
+}
+
+func TestAWebPageIsNoAnswerOfTheStore(t *testing.T) {
+	var calls sync.WaitGroup
+	for kind, page := range map[string]string{
+		"text/html; charset=utf-8": "<html><body><h1>Back soon</h1></body></html>",
+		"application/xml":          "<ListAllMyBucketsResult></ListAllMyBucketsResult>",
+	} {
+		s := standIn(t, func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Type", kind)
+			w.Header().Set("Last-Modified", "Mon, 02 Jan 2006 15:04:05 GMT")
+			_, _ = io.WriteString(w, page)
+		})
+		tries := map[string]func() error{"a listing": func() error { _, err := list(t.Context(), s, "holds/", ""); return err }}
+		if kind != "application/xml" {
+			tries["a GET"] = func() error { _, err := s.Get(t.Context(), "log/1"); return err }
+			tries["a PUT"] = func() error { return s.Put(t.Context(), "log/1", []byte("1")) }
+		}
+		for call, try := range tries {
+			calls.Go(func() {
+				if err := try(); !errors.Is(err, errNotTheStore) {
+					t.Errorf("%s that is answered with %s gives %v", call, kind, err)
+				}
+			})
+		}
+	}
+	calls.Wait()
+}
+
+func TestDeletingAMissingObjectSucceedsWhereTheServerRefusesThat(t *testing.T) {
+	for code, succeeds := range map[string]bool{"NoSuchKey": true, "NoSuchBucket": false} {
+		if err := standIn(t, s3test.Refusal(http.StatusNotFound, code)).Delete(t.Context(), "catalog.spare"); (err == nil) != succeeds {
+			t.Errorf("the answer %s gives %v", code, err)
+		}
+	}
+}

@@ -66,7 +66,7 @@ func openS3(u *url.URL) (Store, error) {
 	s := &s3{bucket: u.Host, prefix: strings.TrimPrefix(strings.Trim(u.Path, "/")+"/", "/")}
 	s.url = (&url.URL{Scheme: "s3", Host: s.bucket, Path: strings.TrimSuffix("/"+s.prefix, "/"), RawQuery: "endpoint=" + endpoint.Scheme + "://" + endpoint.Host + "&region=" + url.QueryEscape(region)}).String()
 	s.client, err = minio.New(endpoint.Host, &minio.Options{
-		Creds: credentials.NewStaticV4(id, secret, os.Getenv("AWS_SESSION_TOKEN")), Secure: secure, Region: region, Transport: conditionalTransport{watchedTransport{transport}}, MaxRetries: tries,
+		Creds: credentials.NewStaticV4(id, secret, os.Getenv("AWS_SESSION_TOKEN")), Secure: secure, Region: region, Transport: conditionalTransport{checkedTransport{watchedTransport{transport}}}, MaxRetries: tries,
 	})
 	return s, err
 }
@@ -134,7 +134,7 @@ func (s *s3) get(ctx context.Context, name string) (_ []byte, tag string, err er
 	return nil, "", err
 }
 
-// markMissing is markRefusal for a GET.
+// markMissing is markRefusal for a request that names an object which should be there.
 func markMissing(err error) error {
 	// The library gives that code also to a proxy's own 404, which has no XML and says nothing of the object.
 	if refusal := minio.ToErrorResponse(err); refusal.Code == minio.NoSuchKey && refusal.XMLName.Local != "" {
@@ -201,5 +201,9 @@ func (s *s3) List(ctx context.Context, prefix, after string) iter.Seq2[string, e
 }
 
 func (s *s3) Delete(ctx context.Context, name string) error {
-	return markRefusal(s.client.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{}))
+	err := markMissing(s.client.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{}))
+	if errors.Is(err, ErrMissing) { // Amazon reports success, and Google does not
+		return nil
+	}
+	return err
 }

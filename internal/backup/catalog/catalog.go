@@ -45,6 +45,8 @@ type Catalog struct {
 	// Scrubbed is the object after which the writer goes on reading its backup. Unsound are those that it has found damaged.
 	Scrubbed string   `json:"scrubbed,omitempty"`
 	Unsound  []string `json:"unsound,omitempty"`
+	// Holds names those that the writer has seen, so that one wrong listing releases none.
+	Holds []string `json:"holds,omitempty"`
 }
 
 // A Group is the newest that is known of one, whatever time is restored.

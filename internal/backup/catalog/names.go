@@ -3,9 +3,12 @@ package catalog
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -113,10 +116,16 @@ func parsePart(name string) (chain int, b Base, ok bool) {
 	return chain, b, err == nil && PartName(chain, b, part) == name
 }
 
-// HoldName returns that of the Hold of one group of a cluster.
-func HoldName(cluster string, group int) string {
-	return fmt.Sprintf("%s%s-%03d", HoldPrefix, cluster, group)
+// Name returns that of the hold's object, for one group of its cluster. It depends on the claims, so no name is used for two contents.
+func (h Hold) Name(group int) string {
+	return fmt.Sprintf("%s%s-%03d-%016x", HoldPrefix, h.Cluster, group, xxh3.Hash(fmt.Append(nil, h.Claims)))
 }
+
+// Release 0.7.0 gave a hold's name no hash.
+var holdName = regexp.MustCompile(`^` + HoldPrefix + `\w+-\d{3}(-[0-9a-f]{16})?$`)
+
+// IsHoldName tells a Hold from a stray file, and from the empty object with which some stores mark a folder.
+func IsHoldName(name string) bool { return holdName.MatchString(name) }
 
 // FactsName returns that of the object which Group.Facts numbers.
 func FactsName(group, number int) string { return fmt.Sprintf(factsFormat, group, number) }

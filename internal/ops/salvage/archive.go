@@ -57,8 +57,7 @@ func (s *SharedArchive) keep(ctx context.Context, successor config.ID, group int
 	from := &backup.Archive{Store: store}
 	all, err := from.Catalog(ctx)
 	if err == nil && all.Cluster != successor.String() { // a cluster's own backup hears what it needs
-		if err = backup.PutHold(ctx, store, group, catalog.Hold{Cluster: successor.String(), Claims: s.Claims}); err == nil {
-			s.Hold = catalog.HoldName(successor.String(), group)
+		if s.Hold, err = backup.PutHold(ctx, store, group, catalog.Hold{Cluster: successor.String(), Claims: s.Claims}); err == nil {
 			all, err = from.Catalog(ctx) // any pruning that has not seen the hold goes by this one, or by one that kept more
 		}
 	}
