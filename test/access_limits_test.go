@@ -7,6 +7,7 @@ import (
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/replica/blocklist"
 )
@@ -37,7 +38,7 @@ func TestAGroupThatComesBackAloneRefusesANameThatWasRevokedMeanwhile(t *testing.
 	c := start(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
 	credential := c.revokeWithoutItsGroup()
 	c.eventually("the edge has stored the revocation", func() error {
-		list, _, err := blocklist.Open(c.Config.EdgeDir(0))
+		list, _, err := blocklist.Open(config.Folder{Dir: c.Config.EdgeDir(0), Cluster: c.Config.ID})
 		if err == nil && !list.Refuses(credential.Name, credential.Issued) {
 			err = errors.New("it has not")
 		}

@@ -32,6 +32,9 @@ be stopped at any time: its clients move to another.`,
 	most := cmd.Flags().Uint("max-connections", 0, "most client connections (default what the open-file limit allows)")
 	return cli.AsNode(cmd, func(dir string, log *slog.Logger) error {
 		edge, err := config.LoadEdge(dir)
+		if err == nil {
+			err = edge.Made.SetStandbyAside(dir)
+		}
 		if err == nil && standby.Waits(dir) {
 			if err = standby.WaitAsEdge(cmd.Context(), edge, cli.NodeLogger(log, edge.Credential)); err != nil || standby.Waits(dir) {
 				return err

@@ -55,6 +55,9 @@ Given a spare's folder, it waits until a group rebuilds a replica there: see "he
 			return spareserver.Run(cmd.Context(), dir, log, run)
 		}
 		replica, err := config.LoadReplica(dir)
+		if err == nil {
+			err = replica.Made.SetStandbyAside(dir)
+		}
 		if err == nil && standby.Waits(dir) {
 			if err = standby.WaitAsReplica(cmd.Context(), replica, cli.NodeLogger(log, replica.Credential)); err != nil || standby.Waits(dir) {
 				return err

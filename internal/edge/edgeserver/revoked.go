@@ -5,6 +5,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/nowait"
 	"corvale.example/harrowgate/internal/edge/hub"
+	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/blocklist"
 )
@@ -18,11 +19,16 @@ type keptRevocations struct {
 
 // open reads the file, and gives its revocations to the groups' cores.
 func (k *keptRevocations) open(dir string, hubs []*hub.Hub) (err error) {
+	folder := config.Folder{Dir: dir}
 	k.news = make(chan struct{}, 1)
-	if k.list, _, err = blocklist.Open(dir); err != nil {
+	if k.list, _, err = blocklist.Open(folder); err != nil {
 		return err
 	}
+	folder.WarnOfSetAside(hubs[0].Log.Warn)
 	all := k.list.All()
+	if len(all) > 0 {
+		nowait.Send(k.news) // so that the file of an earlier version gets the cluster's name
+	}
 	for _, h := range hubs {
 		h.Core.RevokedElsewhere(h.Lock(), all)
 		h.Unlock()

@@ -43,18 +43,20 @@ type keptBook struct {
 	Residences []Residence `json:"residences"`
 	// Configured has what node.toml said when each was learnt. A later edit there goes first.
 	Configured []string `json:"configured"`
+	// Made is that of the folder in which the book was last saved. The node.toml of a later one goes first too.
+	Made uint64 `json:"made,omitempty"`
 }
 
 // OpenBook returns the replica's book of its peers.
 func (r Replica) OpenBook() (*Book, error) {
 	b := &Book{file: filepath.Join(r.Dir, "moved.json"), configured: r.Peers, former: r.Former, address: func(at Residence) string { return at.Peer }}
-	return b, b.load(r.History())
+	return b, b.load(r.History(), r.Stay())
 }
 
 // OpenParentsBook returns a new lineup's replica's book of those that it copies from.
 func (r Replica) OpenParentsBook() (*Book, error) {
 	b := &Book{file: filepath.Join(r.Dir, "moved-parents.json"), configured: r.Forked.Peers, address: func(at Residence) string { return at.Peer }}
-	return b, b.load(r.History())
+	return b, b.load(r.History(), r.Stay())
 }
 
 // OpenBook returns the edge's book of the replicas that its node.toml lists for one group.
@@ -73,19 +75,26 @@ func (e Edge) openBook(group, lineup int, links, former []string) (*Book, error)
 		name = fmt.Sprintf("moved-%d.%d.json", group, lineup)
 	}
 	b := &Book{file: filepath.Join(e.Dir, name), configured: links, former: former, address: func(at Residence) string { return at.Link }}
-	return b, b.load(e.history(group))
+	return b, b.load(e.history(group), e.Made.At)
 }
 
-func (b *Book) load(history ID) error {
-	text, err := os.ReadFile(b.file)
-	if err == nil {
-		err = json.Unmarshal(text, &b.kept)
-	}
-	if err != nil && !errors.Is(err, os.ErrNotExist) && !vfs.IsUnreadable(err) {
-		return fmt.Errorf("%s: %w; remove it, and the node learns the same from its peers", b.file, err)
-	}
-	if count := len(b.configured); b.kept.History != history || len(b.kept.Residences) != count || len(b.kept.Configured) != count {
-		b.kept = keptBook{History: history, Residences: make([]Residence, count), Configured: make([]string, count)}
+func (b *Book) load(history ID, made uint64) error {
+	var kept keptBook
+	count := len(b.configured)
+	b.kept = keptBook{History: history, Residences: make([]Residence, count), Configured: make([]string, count), Made: made}
+	switch summed, err := ReadSummed(b.file, &kept); {
+	case errors.Is(err, os.ErrNotExist), vfs.IsUnreadable(err):
+	case errors.Is(err, ErrDamaged):
+		return SetAside(b.file, Damaged)
+	case err != nil:
+		return fmt.Errorf("%w; remove it, and the node learns the same from its peers", err)
+	case kept.History == history && len(kept.Residences) == count && len(kept.Configured) == count:
+		if b.kept.Residences = kept.Residences; kept.Made >= made || !summed && !WrittenBefore(b.file, made) {
+			b.kept.Configured = kept.Configured
+		}
+		if !summed {
+			_ = WriteSummed(b.file, b.kept) // the next move tries again
+		}
 	}
 	return nil
 }
@@ -199,6 +208,5 @@ func (b *Book) merge(theirs []Residence) (moved []int, err error) {
 		return nil, nil
 	}
 	b.version++
-	text, _ := json.Marshal(b.kept)
-	return moved, WritePrivate(b.file, text)
+	return moved, WriteSummed(b.file, b.kept)
 }

@@ -2,9 +2,7 @@ package config
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -37,7 +35,7 @@ func (e Edge) Lineups(group int) (current, next wire.Lineup) {
 	}
 	var kept keptLineups
 	// Without this file the edge learns the same from any replica that it reaches.
-	if text, err := os.ReadFile(e.lineupsFile(group)); err == nil && json.Unmarshal(text, &kept) == nil && kept.History == e.history(group) {
+	if _, err := ReadSummed(e.lineupsFile(group), &kept); err == nil && kept.History == e.history(group) {
 		known = append(known, slices.DeleteFunc([]wire.Lineup{kept.Current, kept.Next}, func(l wire.Lineup) bool {
 			_, err := e.linksOf(l)
 			return err != nil
@@ -58,8 +56,7 @@ func (e Edge) Lineups(group int) (current, next wire.Lineup) {
 
 // KeepLineups saves what Lineups is to return.
 func (e Edge) KeepLineups(group int, current, next wire.Lineup) error {
-	text, _ := json.Marshal(keptLineups{e.history(group), current, next})
-	return WritePrivate(e.lineupsFile(group), text)
+	return WriteSummed(e.lineupsFile(group), keptLineups{e.history(group), current, next})
 }
 
 func (Edge) linksOf(m wire.Lineup) ([]string, error) {

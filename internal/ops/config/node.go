@@ -34,6 +34,7 @@ type Replica struct {
 
 	Dir        string          `toml:"-"`
 	Credential *pki.Credential `toml:"-"`
+	Made       Made            `toml:"-"`
 }
 
 // The bounds of failure_timeout. The lower one is its default.
@@ -58,6 +59,9 @@ func LoadReplica(dir string) (Replica, error) {
 		return Replica{}, err
 	}
 	if r.Credential, err = r.seated(credential); err != nil {
+		return Replica{}, err
+	}
+	if r.Made, err = ReadMade(dir, r.Cluster); err != nil {
 		return Replica{}, err
 	}
 	return r, checkCredential(dir, r.Credential, r.Cluster, pki.ReplicaNameIn(r.Group(), r.Index))
@@ -101,6 +105,7 @@ type Edge struct {
 
 	Dir        string          `toml:"-"`
 	Credential *pki.Credential `toml:"-"`
+	Made       Made            `toml:"-"`
 }
 
 // LoadEdge reads and checks the edge's folder dir.
@@ -111,6 +116,9 @@ func LoadEdge(dir string) (Edge, error) {
 		return Edge{}, err
 	}
 	e.Credential = credential
+	if e.Made, err = ReadMade(dir, e.Cluster); err != nil {
+		return Edge{}, err
+	}
 	return e, checkCredential(dir, credential, e.Cluster, pki.EdgeName(e.Index))
 }
 

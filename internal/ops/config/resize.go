@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -61,23 +62,30 @@ func (c Cluster) OtherReplicas() (others []ReplicaAddresses) {
 // It outlasts the data folder, since an empty disk votes in a cold start, and could help old ones to start again without the fork.
 const retiredFile = "retired.json"
 
-// Retire marks the replica's folder, durably.
-func (r Replica) Retire(successor Lineup) error {
-	return WritePrivate(filepath.Join(r.Dir, retiredFile), []byte(successor.Text()))
+// A retirement is what retiredFile holds.
+type retirement struct {
+	Lineup
+	History ID `json:"history"` // zero if version 0.7.0 or an earlier one wrote it
 }
 
-// Successor returns the lineup for which the replica has retired, or nil.
+// Retire marks the replica's folder, durably.
+func (r Replica) Retire(successor Lineup) error {
+	return WriteSummed(filepath.Join(r.Dir, retiredFile), retirement{successor, r.History()})
+}
+
+// Successor returns the lineup for which the replica has retired, or nil. It sets aside the mark of another group or history.
 func (r Replica) Successor() (*Lineup, error) {
+	var kept retirement
 	file := filepath.Join(r.Dir, retiredFile)
-	text, err := os.ReadFile(file)
+	_, err := ReadSummed(file, &kept)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	l, err := ParseLineup(string(text))
-	if err != nil {
+	} else if err = cmp.Or(err, kept.Validate()); err != nil {
 		return nil, fmt.Errorf("this replica has retired, and %s is damaged: %w", file, err)
 	}
-	return &l, nil
+	own := kept.History == r.History() || kept.History == ID{} && !WrittenBefore(file, r.Made.At)
+	if !own || r.Credential != nil && kept.Number <= r.Credential.Lineup {
+		return nil, SetAside(file, Foreign)
+	}
+	return &kept.Lineup, nil
 }

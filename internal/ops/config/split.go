@@ -1,10 +1,8 @@
 package config
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -158,14 +156,13 @@ func (e Edge) splitsFile() string { return filepath.Join(e.Dir, "splits.json") }
 
 // KeepSplits saves the splits that e has, for WithKeptSplits.
 func (e Edge) KeepSplits() error {
-	text, _ := json.Marshal(keptSplits{e.Cluster, e.GroupMap()})
-	return WritePrivate(e.splitsFile(), text)
+	return WriteSummed(e.splitsFile(), keptSplits{e.Cluster, e.GroupMap()})
 }
 
 // WithKeptSplits returns e with the splits that it had heard of when it last ran. If that file is lost, it hears of them again from their parents.
 func (e Edge) WithKeptSplits() Edge {
 	var kept keptSplits
-	if text, err := os.ReadFile(e.splitsFile()); err != nil || json.Unmarshal(text, &kept) != nil || kept.Cluster != e.Cluster || kept.Validate() != nil {
+	if _, err := ReadSummed(e.splitsFile(), &kept); err != nil || kept.Cluster != e.Cluster || kept.Validate() != nil {
 		return e
 	}
 	return e.WithSplits(kept.GroupMap)

@@ -117,10 +117,10 @@ func populate(c config.Cluster, authority *pki.Authority, register []byte) error
 		noteEdges(c),
 	)
 	for i := range c.Replicas {
-		err = errors.Join(err, c.ReplicaFile(i).Save())
+		err = errors.Join(err, c.ReplicaFile(i).Save(), noteMade(c, c.ReplicaDir(i)))
 	}
 	for i := range c.Edges {
-		err = errors.Join(err, c.EdgeFile(i, key).Save())
+		err = errors.Join(err, c.EdgeFile(i, key).Save(), noteMade(c, c.EdgeDir(i)))
 	}
 	if err != nil {
 		return err
@@ -131,6 +131,11 @@ func populate(c config.Cluster, authority *pki.Authority, register []byte) error
 		}
 	}
 	return nil
+}
+
+// noteMade dates a node's new folder. The node then believes no older file that it finds on its host, unless that names its cluster.
+func noteMade(c config.Cluster, dir string) error {
+	return config.Made{Cluster: c.ID, At: uint64(time.Now().UnixNano())}.Save(dir)
 }
 
 // TicketKey reads the secret that the cluster's edges share.

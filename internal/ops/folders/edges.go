@@ -25,7 +25,7 @@ func AddEdge(c *config.Cluster, authority *pki.Authority, addresses config.EdgeA
 	if _, err := Renew(next, authority, next.EdgeName(place)); err != nil {
 		return 0, err
 	}
-	if err := errors.Join(next.EdgeFile(place, key).Save(), TellOfParent(next, place), noteEdges(next), next.Save()); err != nil {
+	if err := errors.Join(next.EdgeFile(place, key).Save(), noteMade(next, next.EdgeDir(place)), TellOfParent(next, place), noteEdges(next), next.Save()); err != nil {
 		return 0, err
 	}
 	*c = next

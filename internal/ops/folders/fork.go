@@ -54,7 +54,7 @@ func makeForkedFolders(c config.Cluster, parent int, next config.Cluster, group 
 		if _, err := Renew(next, authority, next.ReplicaName(place)); err != nil {
 			return err
 		}
-		if err := errors.Join(emptyData(next, place), folder.SetEdgesToTell(c.BinaryAddresses()), folder.Save()); err != nil {
+		if err := errors.Join(emptyData(next, place), folder.SetEdgesToTell(c.BinaryAddresses()), folder.Save(), noteMade(next, folder.Dir)); err != nil {
 			return err
 		}
 		if _, err := FitReplacement(next, place, running.Budget(), running); err != nil {

@@ -3,6 +3,8 @@ package folders
 import (
 	"errors"
 	"maps"
+	"os"
+	"path/filepath"
 
 	"corvale.example/harrowgate/internal/ops/config"
 )
@@ -45,7 +47,7 @@ func CallOffMove(c *config.Cluster, place int, arrived config.Residence) error {
 	if _, err := Renew(next, authority, name); err != nil {
 		return err
 	}
-	if err := errors.Join(folder.Save(), spreadAddresses(next), next.Save()); err != nil {
+	if err := errors.Join(os.RemoveAll(filepath.Join(folder.Dir, config.MadeFile)), folder.Save(), spreadAddresses(next), next.Save()); err != nil {
 		return err
 	}
 	*c = next

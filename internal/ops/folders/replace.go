@@ -73,6 +73,9 @@ func remakeReplica(c *config.Cluster, index int, host string, copyRate config.Si
 	if err != nil {
 		return nil, err
 	}
+	if err := (config.Made{Cluster: c.ID, At: credential.Issued}).Save(c.ReplicaDir(index)); err != nil {
+		return nil, err
+	}
 	folder, old := next.ReplicaFile(index), config.Replica{}
 	found := old.Read(folder.Dir) == nil
 	moved := host != "" || old.Moved != nil || c.MovedAt[c.ReplicaName(index)] != 0 // the last if another operator has moved it

@@ -30,7 +30,7 @@ func AddSuccessorGroup(c config.Cluster, old config.GroupMap, l config.Lineup, f
 		if _, err := Renew(c, authority, c.ReplicaName(place)); err != nil {
 			return c, err
 		}
-		if err := errors.Join(fill(c.ReplicaDir(place)), c.ReplicaFile(place).Save()); err != nil {
+		if err := errors.Join(fill(c.ReplicaDir(place)), c.ReplicaFile(place).Save(), noteMade(c, c.ReplicaDir(place))); err != nil {
 			return c, err
 		}
 	}

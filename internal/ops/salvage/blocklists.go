@@ -26,17 +26,20 @@ type blocklists struct {
 	lost    []Unreadable // damage that no Replacement.File makes up for
 }
 
-// readBlocklists reads the files in some replicas' folders. It fails at damage, unless the operator has answered that.
-func readBlocklists(dirs []string, given Replacement) (b blocklists, _ error) {
-	for _, dir := range dirs {
+// readBlocklists reads the files in the replicas' folders, but not those that another cluster has left there.
+// It fails at damage, unless the operator has answered that.
+func readBlocklists(in replicaFolders, given Replacement) (b blocklists, _ error) {
+	for _, dir := range in.dirs {
 		list, unreadable, err := rescueBlocklist(os.DirFS(dir), dir)
 		if err != nil {
 			return b, err
 		}
-		b.revoked, b.lost = append(b.revoked, list.All()...), append(b.lost, unreadable...)
+		if in.own(dir, list) {
+			b.revoked, b.lost = append(b.revoked, list.All()...), append(b.lost, unreadable...)
+		}
 	}
 	if given.File != "" {
-		sound, err := readSoundBlocklist(given.File)
+		sound, err := in.readSoundBlocklist(given.File)
 		return blocklists{revoked: append(b.revoked, sound...)}, err
 	}
 	if len(b.lost) > 0 && !given.None {
@@ -46,7 +49,25 @@ func readBlocklists(dirs []string, given Replacement) (b blocklists, _ error) {
 	return b, nil
 }
 
-func readSoundBlocklist(file string) ([]wire.Revocation, error) {
+// replicaFolders are where blocklists may lie.
+type replicaFolders struct {
+	dirs     []string
+	clusters []config.ID // the old one, and then those that were made from it
+}
+
+// own reports whether the blocklist in a folder is of one of the clusters.
+func (in replicaFolders) own(dir string, list *blocklist.List) bool {
+	var since uint64
+	for _, id := range in.clusters {
+		made, _ := config.ReadMade(dir, id) // without it, a file that names no cluster counts
+		since = max(since, made.At)
+	}
+	return slices.ContainsFunc(in.clusters, func(id config.ID) bool {
+		return config.Folder{Dir: dir, Cluster: id, Since: since}.Owns(blocklist.FileName, list.Cluster())
+	})
+}
+
+func (in replicaFolders) readSoundBlocklist(file string) ([]wire.Revocation, error) {
 	data, err := os.ReadFile(file)
 	if err != nil {
 		return nil, err
@@ -59,22 +80,26 @@ func readSoundBlocklist(file string) ([]wire.Revocation, error) {
 	if len(revoked) == 0 || list.DamagedBytes(len(data)) > 0 {
 		return nil, fmt.Errorf("%s is damaged or empty, or is not a %s", file, blocklist.FileName)
 	}
+	if list.Cluster() != (config.ID{}) && !in.own(filepath.Dir(file), list) {
+		return nil, fmt.Errorf("%s is of cluster %v, and this is cluster %v", file, list.Cluster(), in.clusters[0])
+	}
 	return revoked, nil
 }
 
 // replicaFolders lists the folder that the survivor's data lies in, and the replicas' folders within the clusters'.
-func (s source) replicaFolders() (dirs []string) {
+func (s source) replicaFolders() (in replicaFolders) {
 	if s.data != "" {
-		dirs = []string{filepath.Join(s.data, "..")}
+		in.dirs = []string{filepath.Join(s.data, "..")}
 	}
 	for _, c := range append([]config.Cluster{s.old}, s.earlier()...) {
+		in.clusters = append(in.clusters, c.ID)
 		for other := range c.Replicas {
-			if dir := c.ReplicaDir(other); !slices.Contains(dirs, dir) {
-				dirs = append(dirs, dir)
+			if dir := c.ReplicaDir(other); !slices.Contains(in.dirs, dir) {
+				in.dirs = append(in.dirs, dir)
 			}
 		}
 	}
-	return dirs
+	return in
 }
 
 // writeBlocklists gives each replica of the survivor's group in a successor every revocation that is known to be
@@ -98,7 +123,7 @@ func (s source) writeBlocklists(successor config.Cluster, report *Report) error 
 		if err := vfs.MakeDir(dir); err != nil { // a folder from a backup has none
 			return err
 		}
-		list, _, err := rescueBlocklist(os.DirFS(dir), dir)
+		list, _, err := blocklist.Open(config.Folder{Dir: dir, Cluster: successor.ID})
 		if err != nil {
 			return err
 		}

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"testing/fstest"
 
+	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/blocklist"
 )
@@ -62,7 +63,7 @@ func TestSectorsThatCannotBeReadAreCopiedAsZeros(t *testing.T) {
 
 func TestRevocationsAroundABadSectorAreRescued(t *testing.T) {
 	dir := t.TempDir()
-	list, _, err := blocklist.Open(dir)
+	list, _, err := blocklist.Open(config.Folder{Dir: dir})
 	if err != nil {
 		t.Fatal(err)
 	}

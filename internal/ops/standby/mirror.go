@@ -67,7 +67,7 @@ func newMirror(replica config.Replica, log *slog.Logger, standing *atomic.Pointe
 	standing.Store(&Standing{})
 	m.names, _ = past.ReadNames(replica.Dir) // the backup has them too
 	if m.mark, err = readMark(replica.Dir); err == nil {
-		m.revoked, _, err = blocklist.Open(replica.Dir)
+		m.revoked, _, err = blocklist.Open(replica.Folder())
 	}
 	return m, err
 }

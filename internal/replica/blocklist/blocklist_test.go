@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -18,7 +19,7 @@ func fleet(size int, before uint64) (list []wire.Revocation) {
 
 func open(t *testing.T, dir string, wantSound bool) *List {
 	t.Helper()
-	l, sound, err := Open(dir)
+	l, sound, err := Open(config.Folder{Dir: dir, Cluster: config.ID{1}})
 	if err != nil || sound != wantSound {
 		t.Fatalf("sound is %v: %v", sound, err)
 	}

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+
+	"corvale.example/harrowgate/internal/ops/config"
 )
 
 func TestAnUnreadableFileCountsAsDamaged(t *testing.T) {
@@ -17,7 +19,7 @@ func TestAnUnreadableFileCountsAsDamaged(t *testing.T) {
 	if _, err := os.ReadFile(filepath.Join(dir, FileName)); !errors.Is(err, syscall.EIO) {
 		t.Skipf("this system gives %v, and not EIO", err)
 	}
-	if _, sound, err := Open(dir); sound || err != nil {
+	if _, sound, err := Open(config.Folder{Dir: dir}); sound || err != nil {
 		t.Errorf("it is sound: %t, with the error %v", sound, err)
 	}
 }

@@ -2,6 +2,7 @@ package replicaserver
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -21,18 +22,28 @@ type pastKeeper struct {
 // openPast reports whether the data folder is a copy.
 func (s *server) openPast() (copied bool) {
 	s.past.current = make(chan struct{})
-	if copied = past.IsCopy(s.config.Dir, s.config.DataDir()); copied {
-		s.log.Warn("the data folder is a copy; it counts as a damaged disk until this replica has rejoined, or an operator confirms it")
-	} else {
+	const meanwhile = "it counts as a damaged disk until this replica has rejoined, or an operator confirms it"
+	switch {
+	case s.onEarlierData():
+		s.log.Warn("the data folder is from an earlier stay on this host; " + meanwhile)
+	case past.IsCopy(s.config.Dir, s.config.DataDir()):
+		s.log.Warn("the data folder is a copy; " + meanwhile)
+	default:
 		_ = s.markOriginal() // so that even the earliest copy is known for one; savePast tries again, and reports a failure
+		return false
 	}
-	return copied
+	return true
+}
+
+// onEarlierData reports whether the data folder was left on this host before the replica was moved or replaced.
+func (s *server) onEarlierData() bool {
+	return past.IsOfEarlierStay(s.config.DataDir(), s.config.Stay())
 }
 
 func (s *server) markOriginal() error {
 	s.past.marking.Lock()
 	defer s.past.marking.Unlock()
-	return past.MarkOriginal(s.config.DataDir())
+	return errors.Join(past.MarkStay(s.config.DataDir(), s.config.Stay()), past.MarkOriginal(s.config.DataDir()))
 }
 
 // watchPast follows each event.

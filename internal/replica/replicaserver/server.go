@@ -138,7 +138,7 @@ func runOnce(ctx context.Context, cfg config.Replica, options Options) error {
 	if err != nil {
 		return err
 	}
-	revoked, sound, err := blocklist.Open(cfg.Dir)
+	revoked, sound, err := blocklist.Open(cfg.Folder())
 	if err != nil {
 		return err
 	}
@@ -146,6 +146,7 @@ func runOnce(ctx context.Context, cfg config.Replica, options Options) error {
 	if err != nil {
 		return err
 	}
+	cfg.Folder().WarnOfSetAside(options.Logger.Warn)
 	operators, err := listenEarly(ctx, cfg.Listen, options.FS)
 	if err != nil {
 		return err
