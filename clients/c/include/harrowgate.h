@@ -125,7 +125,7 @@ typedef struct {
 
 #include "harrowgate_private.h" /* defines hg_client, so that you can allocate one */
 
-/* Loads the state from flash, or begins a new one on flash that has none. It sends nothing. */
+/* Loads the state from flash, or begins a new one on flash that has none. It may save, and sends nothing. */
 hg_status hg_open(hg_client *client, const hg_config *config);
 
 /* Closes the connections, and stops listening. It saves nothing, so cutting the power is as safe. */
@@ -147,7 +147,7 @@ hg_status hg_give_up(hg_client *client);
 hg_status hg_poll(hg_client *client, hg_event *event);
 
 /* Tells whether the client is waiting for the network. If not, the device may turn off its radio or its
- * power. */
+ * power. A read of commands that the cluster has kept waiting for 5 s does not count. */
 bool hg_is_busy(const hg_client *client);
 
 /* Tells whether the command has expired since it was handed out. Ask just before a slow device acts. */

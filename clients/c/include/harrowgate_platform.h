@@ -64,7 +64,8 @@ typedef struct {
                      hg_bytes additional, uint8_t *text, size_t size);
 
     /* Two or more sectors, addressed from 0, whose size is a multiple of HG_FLASH_UNIT. An erased byte reads
-     * as 0xff. New flash need not be erased. Each call returns whether it has worked, once it is over. */
+     * as 0xff. New flash need not be erased. Each call returns whether it has worked, once it is over. A
+     * read may fail for a unit that a power cut has torn, until that is erased. */
     uint32_t sector_size, sector_count;
     bool (*flash_read)(void *context, uint32_t address, uint8_t *out, size_t size);
     bool (*flash_program)(void *context, uint32_t address, hg_bytes data);

@@ -14,6 +14,7 @@ typedef struct {
     uint32_t sector, used; /* where the next record goes */
     uint32_t sequence;     /* of the newest record */
     bool pass_misplaced;   /* the newest pass is not in that sector */
+    bool ends_torn;        /* when it was scanned, the last record was not whole */
 } hg_store;
 
 /* src/writer.c */
@@ -44,11 +45,12 @@ typedef struct {
 /* src/reader.c and src/position.c */
 typedef struct {
     uint32_t subject; /* a hash of the prefix and the position's name */
-    hg_place place;   /* every command through here has been dealt with */
-    uint64_t handed;  /* the highest commit number that has been handed out as a command */
+    hg_place place;   /* every command through here has been dealt with; 0 to go on from the position */
+    uint64_t handed;  /* the highest commit number that may have been handed out as a command */
     uint64_t made;    /* of the named position, or 0 until that is open */
     bool owed;        /* the position has yet to be advanced to the place */
     uint64_t withheld_after, withheld_through; /* commands in this range were passed without being run */
+    bool missed;                               /* HG_EVENT_COMMANDS_MISSED is due */
 
     /* Not saved. */
     uint64_t newest;         /* a reason to read, if it is above the place */
@@ -63,7 +65,6 @@ typedef struct {
     bool reported, withheld; /* that command */
     bool fetched_again;      /* a command that expired on the way */
     bool unsaved;            /* it has learnt something that would spare the next boot a request */
-    bool missed;             /* HG_EVENT_COMMANDS_MISSED is due */
 } hg_reader;
 
 typedef struct {
@@ -83,6 +84,7 @@ typedef struct {
     hg_revocation revoked[HG_DISTRUSTED];
     uint32_t rotate_at; /* the date by which a rotation wants this certificate renewed, or 0 */
     bool unconfirmed;   /* the signer has yet to record that this renewal is in use */
+    uint64_t origin;    /* of the credential, or 0 if that is not known: see hg_origin */
 } hg_pass;
 
 /* A request that is repeated until its owner ends it. */
@@ -91,6 +93,7 @@ typedef struct {
     bool awaited;   /* a copy is on its way, so a timeout is a miss */
     bool on_stream; /* that copy went by TLS */
     bool needs_stream;
+    bool put_off;   /* a read that the cluster has kept waiting, so the device need not stay awake for it */
     bool corrected; /* it has been sent again for its date or mark since the last timeout */
     uint8_t edge, tries;
     uint8_t serial; /* changes with the request's content */

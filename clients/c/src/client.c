@@ -115,6 +115,14 @@ static bool can_renew(const hg_config *config) {
            config->platform->certificates_replace;
 }
 
+/* A save that the power cut short may read well in one boot and badly in another. Tells whether that could
+ * change what this boot sends or says of its write. A stored or refused one would only be asked about again.
+ */
+static bool is_unsettled(const hg_client *c) {
+    hg_outcome outcome = c->writer.write.outcome;
+    return c->store.ends_torn || outcome == HG_PENDING || outcome == HG_WITHDRAWN || outcome == HG_UNKNOWN;
+}
+
 hg_status hg_open(hg_client *client, const hg_config *config) {
     memset(client, 0, sizeof *client);
     client->config = *config;
@@ -135,6 +143,10 @@ hg_status hg_open(hg_client *client, const hg_config *config) {
         hg_writer_resume(client);
         hg_reader_resume(client);
         hg_posts_resume(client);
+    }
+    if (status == HG_OK && is_unsettled(client)) {
+        hg_save(client);
+        status = client->stopped ? HG_ERR_FLASH : HG_OK;
     }
     return status;
 }

@@ -53,6 +53,8 @@ void hg_reader_hear(hg_client *c, uint64_t newest);
 bool hg_reader_is_caught_up(const hg_client *c);
 /* Reports that, and leaves the commands alone for a while. */
 void hg_reader_refused(hg_client *c, hg_status cause);
+/* Takes the place of the named position, which has just been opened. */
+void hg_reader_opened(hg_client *c, hg_place position);
 uint64_t hg_reader_next_id(hg_client *c);
 /* Takes a Delivery's body, which may be in the command buffer already. Returns false if it is malformed. */
 bool hg_reader_take(hg_client *c, hg_bytes body, bool cut);
@@ -63,7 +65,7 @@ bool hg_reader_event(hg_client *c, hg_event *event);
 /* position.c */
 hg_bytes hg_position_name(const hg_client *c);
 void hg_position_tend(hg_client *c);
-/* Has the position opened again. */
+/* Has the position opened again, before anything more is read. */
 void hg_position_forget(hg_client *c);
 void hg_position_frame(const hg_client *c, hg_frame *frame);
 void hg_position_take(hg_client *c, const hg_positioned *answer);
@@ -75,6 +77,14 @@ void hg_errand_start(hg_client *c, unsigned errand, bool needs_stream);
 void hg_errand_stop(hg_client *c, unsigned errand);
 /* The cluster has answered "not now": repeat after a pause that grows, and lasts at least so long. */
 void hg_errand_retry(hg_client *c, unsigned errand, uint32_t least_ms);
+/* An edge has answered a fetch or a position with "not now": repeat it after a pause, and at another edge. */
+void hg_errand_refused(hg_client *c, unsigned errand);
+/* Gives the reads that are put off one more try, while the device is awake. */
+void hg_link_retry_reads(hg_client *c);
+/* Tells whether an errand has yet to be sent, and waits for a connection. */
+bool hg_link_wants_first_try(const hg_client *c);
+/* Sends a ping with the ticket, even if that seems to have ended. Its reply has the date. */
+void hg_link_ping(hg_client *c);
 bool hg_link_is_busy(const hg_client *c);
 bool hg_link_can_send(const hg_client *c, unsigned errand);
 bool hg_link_needs_stream(const hg_client *c);
@@ -83,8 +93,6 @@ bool hg_link_only_misses(const hg_client *c);
 bool hg_link_awaits_stream(const hg_client *c);
 uint32_t hg_link_timeout(const hg_client *c);
 uint8_t hg_edge_after(const hg_client *c, uint8_t edge);
-/* Has errands go to the next edge, if they go to this one. */
-void hg_link_leave_edge(hg_client *c, uint8_t edge);
 void hg_link_stream_opened(hg_client *c);
 void hg_link_stream_closed(hg_client *c);
 uint32_t hg_date(const hg_client *c);
@@ -162,6 +170,9 @@ void hg_line_close(hg_client *c, hg_post *post);
 
 /* trust.c */
 bool hg_own_certificate(const hg_client *c, hg_certificate *own);
+/* Returns the start of the id of the cluster that the device's first authority was made for, or 0. Neither a
+ * salvage nor a rotation changes it. */
+uint64_t hg_origin(const hg_client *c, const hg_certificate *own);
 /* Takes what a verified edge's certificate states, and tells whether that edge may be used. */
 bool hg_trust_edge(hg_client *c, hg_bytes der);
 /* Tells whether a chain that an edge has brought is a renewal of the device's credential. */

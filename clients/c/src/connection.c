@@ -76,6 +76,7 @@ size_t hg_connection_read(hg_client *c, uint8_t *out, size_t size) {
         }
         if (!hg_trust_edge(c, peer)) {
             hg_connection_fail(c, HG_ERR_UNTRUSTED_EDGE);
+            hg_link_ping(c); /* the fault may be the device's date */
             return 0;
         }
         c->connection.state = HG_TLS_VERIFIED;

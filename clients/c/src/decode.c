@@ -14,8 +14,10 @@ enum {
     PART_NEWEST = 4,
 
     DELIVERY_CAUGHT_UP = 1,
+    DELIVERY_RELEASED = 8,
     DELIVERY_FOREIGN = 32,
     DELIVERY_TAIL = 64,
+    TAIL_FORETOLD = 4,
 
     RECORD_LENGTH = (1L << 28) - 1,
     RECORD_HEADERS = 1L << 28,
@@ -131,8 +133,7 @@ bool hg_decode_delivery(hg_bytes body, bool cut, hg_delivery *delivery) {
     delivery->caught_up = flags & DELIVERY_CAUGHT_UP;
     delivery->foreign = flags & DELIVERY_FOREIGN;
     delivery->place.commit = hg_take_u64(&in);
-    delivery->floor = hg_take_u64(&in);
-    hg_skip(&in, 8); /* head */
+    hg_skip(&in, 16); /* floor, head */
     uint32_t count = hg_take_u32(&in);
     size_t tail = flags & DELIVERY_TAIL ? HG_DELIVERY_TAIL : 0;
     if (in.overrun || in.rest.size < tail) {
@@ -141,6 +142,7 @@ bool hg_decode_delivery(hg_bytes body, bool cut, hg_delivery *delivery) {
     hg_input records = hg_input_of(hg_take(&in, in.rest.size - tail));
     delivery->place.view = hg_take_u64(&in);
     delivery->place.accepted = hg_take_u64(&in);
+    delivery->released = !(hg_take_u8(&in) & TAIL_FORETOLD) && flags & DELIVERY_RELEASED;
     delivery->has_record = count > 0;
     if (delivery->has_record) {
         take_record(&records, cut, delivery);

@@ -10,7 +10,8 @@ enum {
     HELD_MS = 750,
     LONGEST_BACK_OFF_MS = 4000, /* while the silence is short */
     STREAM_REPEAT_MS = 3000,
-    MISSES_TO_DIAL = 4
+    MISSES_TO_DIAL = 4,
+    READ_PATIENCE_MS = 5000 /* for which a device stays awake while its read is kept waiting */
 };
 
 uint32_t hg_date(const hg_client *c) {
@@ -88,9 +89,43 @@ void hg_errand_retry(hg_client *c, unsigned errand, uint32_t least_ms) {
     back_off(c, e, LEAST_RETRY_MS, hg_at_most(least_ms, HG_HOUR));
 }
 
+/* Has errands go to the next edge, if they go to this one. */
+static void leave_edge(hg_client *c, uint8_t edge) {
+    if (c->link.edge == edge) {
+        c->link.edge = hg_edge_after(c, edge);
+    }
+}
+
+static void note_kept_waiting(hg_client *c, hg_errand *e) {
+    e->awaited = false;
+    e->put_off = e != &c->link.errands[HG_ERRAND_WRITE] && hg_since(c, e->began) >= READ_PATIENCE_MS;
+}
+
+/* The edge may be cut off. A handshake is dear, so a connection is left less often as the refusals go on. */
+void hg_errand_refused(hg_client *c, unsigned errand) {
+    hg_errand *e = &c->link.errands[errand];
+    uint32_t stay = hg_clamp(hg_since(c, e->began) / 4, HG_SECOND, 15 * HG_MINUTE);
+    note_kept_waiting(c, e);
+    hg_errand_retry(c, errand, 0);
+    if (e->on_stream && e->tries > 1 && hg_stream_is_open(c) &&
+        hg_since(c, c->connection.dialled_at) >= stay) {
+        c->link.edge = e->edge;
+        hg_hang_up(c);
+    }
+    leave_edge(c, e->edge);
+}
+
+void hg_link_retry_reads(hg_client *c) {
+    for (unsigned i = 0; i < HG_ERRANDS; i++) {
+        hg_errand *e = &c->link.errands[i];
+        e->due = e->put_off && !e->awaited ? c->now : e->due;
+        e->put_off = false;
+    }
+}
+
 bool hg_link_is_busy(const hg_client *c) {
     for (unsigned i = 0; i < HG_ERRANDS; i++) {
-        if (c->link.errands[i].active) {
+        if (c->link.errands[i].active && !c->link.errands[i].put_off) {
             return true;
         }
     }
@@ -112,6 +147,16 @@ bool hg_link_can_send(const hg_client *c, unsigned errand) {
 bool hg_link_needs_stream(const hg_client *c) {
     for (unsigned i = 0; i < HG_ERRANDS; i++) {
         if (c->link.errands[i].active && prefers_stream(c, &c->link.errands[i])) {
+            return true;
+        }
+    }
+    return false;
+}
+
+bool hg_link_wants_first_try(const hg_client *c) {
+    for (unsigned i = 0; i < HG_ERRANDS; i++) {
+        const hg_errand *e = &c->link.errands[i];
+        if (e->active && e->tries == 0 && prefers_stream(c, e)) {
             return true;
         }
     }
@@ -214,21 +259,23 @@ static void send_copy(hg_client *c, unsigned errand) {
     }
 }
 
-void hg_link_leave_edge(hg_client *c, uint8_t edge) {
-    if (c->link.edge == edge) {
-        c->link.edge = hg_edge_after(c, edge);
-    }
-}
-
 static void time_out(hg_client *c, hg_errand *e) {
     e->corrected = false;
     if (!e->on_stream) {
         c->link.misses = (uint8_t)hg_at_most(c->link.misses + 1U, MISSES_TO_DIAL);
-        hg_link_leave_edge(c, e->edge);
+        leave_edge(c, e->edge);
     } else if (c->stream.heard_at <= e->sent_at && ++c->stream.timeouts >= 2) {
         hg_connection_fail(c, HG_ERR_UNREACHABLE);
     }
     e->awaited = false;
+}
+
+void hg_link_ping(hg_client *c) {
+    hg_frame frame;
+    if (c->pass.ticket_size > 0) {
+        hg_encode_ping(&frame, 0);
+        hg_datagram_send(c, &frame, c->connection.edge, HG_PROBE);
+    }
 }
 
 /* While errands go by TLS because datagrams went unanswered, a ping now and then shows whether they pass
@@ -237,9 +284,7 @@ static void probe(hg_client *c) {
     hg_link *link = &c->link;
     if (link->misses >= MISSES_TO_DIAL && hg_stream_is_open(c) && hg_has_ticket(c) &&
         hg_is_due(c, link->probe_at)) {
-        hg_frame frame;
-        hg_encode_ping(&frame, 0);
-        hg_datagram_send(c, &frame, c->connection.edge, HG_PROBE);
+        hg_link_ping(c);
         link->probes = (uint8_t)hg_at_most(link->probes + 1U, 9);
         link->probe_at = hg_after(c, HG_SECOND << link->probes);
         hg_wake_at(c, link->probe_at);
@@ -276,11 +321,11 @@ static void take_notice(hg_client *c, hg_errand *e, const hg_reply *reply) {
             repeat_now(c, e);
         }
     } else if (reply->type == HG_TYPE_HELD) {
-        e->awaited = false;
+        note_kept_waiting(c, e);
         back_off(c, e, hg_at_least(2 * hg_link_timeout(c), HELD_MS), 0);
     } else if (reply->type == HG_TYPE_CUT_OFF) {
-        e->awaited = false;
-        hg_link_leave_edge(c, e->edge);
+        note_kept_waiting(c, e);
+        leave_edge(c, e->edge);
     } else if (reply->type == HG_TYPE_TOO_LARGE || reply->type == HG_TYPE_ERROR) {
         e->needs_stream = true;
         repeat_now(c, e);

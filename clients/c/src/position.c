@@ -1,5 +1,6 @@
 /* The device's named position in the cluster. Advancing it confirms commands, and lets the cluster drop them.
- * It never moves the device's own place, except on a device whose flash is new. */
+ * It never moves the device's own place, except on a device whose flash is new, or whose place the cluster
+ * has lost. */
 #include "client.h"
 
 hg_bytes hg_position_name(const hg_client *c) {
@@ -17,6 +18,7 @@ void hg_position_tend(hg_client *c) {
 void hg_position_forget(hg_client *c) {
     c->reader.made = 0;
     hg_errand_stop(c, HG_ERRAND_POSITION);
+    hg_errand_stop(c, HG_ERRAND_FETCH);
 }
 
 void hg_position_frame(const hg_client *c, hg_frame *frame) {
@@ -34,16 +36,6 @@ void hg_position_frame(const hg_client *c, hg_frame *frame) {
     hg_encode_position(frame, &position);
 }
 
-static void take_open(hg_client *c, const hg_positioned *answer) {
-    hg_reader *r = &c->reader;
-    if (r->place.commit == 0 && !c->link.errands[HG_ERRAND_FETCH].active && r->holding == HG_EVENT_NONE) {
-        r->place = answer->place;
-    }
-    r->made = answer->made;
-    r->owed = r->place.commit > answer->place.commit;
-    hg_reader_hear(c, HG_NEWEST_UNKNOWN);
-}
-
 void hg_position_take(hg_client *c, const hg_positioned *answer) {
     hg_reader *r = &c->reader;
     if (!c->link.errands[HG_ERRAND_POSITION].active || answer->id != r->position_id) {
@@ -51,12 +43,13 @@ void hg_position_take(hg_client *c, const hg_positioned *answer) {
     }
     bool opening = r->made == 0, ok = answer->result == HG_RESULT_OK;
     if (answer->result == HG_RESULT_RETRY_LATER) {
-        hg_errand_retry(c, HG_ERRAND_POSITION, 0);
+        hg_errand_refused(c, HG_ERRAND_POSITION);
         return;
     }
     hg_errand_stop(c, HG_ERRAND_POSITION);
     if (opening && ok && answer->made != 0 && answer->made != HG_MADE_WHENEVER) {
-        take_open(c, answer);
+        r->made = answer->made;
+        hg_reader_opened(c, answer->place);
     } else if (!opening && ok) {
         r->owed = false;
         r->unsaved = true;

@@ -115,9 +115,10 @@ void hg_post_fail(hg_client *c, hg_post *post) {
     post->repeats = 0;
     post->sent.live = false;
     post->state = HG_POST_IDLE;
-    uint32_t longest = any_is_standing(c) ? HG_HOUR : 5 * HG_MINUTE;
-    enter(c, post, HG_POST_IDLE,
-          hg_up_to(c, hg_clamp(hg_since(c, post->failing_since) / 4, LEAST_PAUSE_MS, longest)));
+    /* While another edge answers, the fault is not the link's, and the device should soon have its spare
+     * back. */
+    uint32_t pause = hg_since(c, post->failing_since) / (any_is_standing(c) ? 32 : 4);
+    enter(c, post, HG_POST_IDLE, hg_up_to(c, hg_clamp(pause, LEAST_PAUSE_MS, 5 * HG_MINUTE)));
 }
 
 static uint32_t patience(const hg_client *c) {

@@ -2,7 +2,9 @@
  *
  * Before a command is handed out, its commit number is saved as reader.handed. When the device is done with
  * it, the place after it is saved. A record at or below handed that comes again, after a power cut between
- * the two or because the cluster has gone back in time, is reported as doubtful and never as a command. */
+ * the two or because the cluster has gone back in time, is reported as doubtful and never as a command.
+ *
+ * The place moves only with the records that are read, or by hg_reader_opened. */
 #include "client.h"
 
 enum {
@@ -72,26 +74,43 @@ void hg_reader_tend(hg_client *c) {
     }
 }
 
-/* Goes on from a place that the edge has named, since it cannot serve the device's own. */
-static void jump(hg_client *c, hg_place place) {
-    c->reader.place = place;
-    c->reader.missed = true;
-    c->reader.first_id = hg_reader_next_id(c);
-    hg_errand_retry(c, HG_ERRAND_FETCH, 0);
+/* Notes that the commands in a range may not have been run, so that no advance calls them delivered. */
+static void withhold(hg_reader *r, uint64_t after, uint64_t through) {
+    r->withheld_after = r->withheld_through == 0 ? after : hg_min(r->withheld_after, after);
+    r->withheld_through = hg_max(r->withheld_through, through);
+}
+
+/* A device without a place goes on from its position, and an earlier life may have run all before that. One
+ * that is ahead of its position has lost an advance, and no longer knows what that withheld. */
+void hg_reader_opened(hg_client *c, hg_place position) {
+    hg_reader *r = &c->reader;
+    if (r->place.commit == 0) {
+        r->place = position;
+        r->handed = hg_max(r->handed, position.commit);
+        r->withheld_after = r->withheld_through = 0;
+    }
+    r->owed = r->place.commit > position.commit;
+    if (r->owed) {
+        withhold(r, position.commit, r->place.commit);
+    }
+    hg_reader_hear(c, HG_NEWEST_UNKNOWN);
 }
 
 static void take_refusal(hg_client *c, const hg_delivery *d) {
+    hg_reader *r = &c->reader;
     if (d->result == HG_RESULT_TRUNCATED) {
-        jump(c, d->place);
+        r->place = d->place; /* which accepts the loss */
+        r->missed = true;
+        r->first_id = hg_reader_next_id(c);
+        hg_errand_retry(c, HG_ERRAND_FETCH, 0);
     } else if (d->result == HG_RESULT_INVALID && d->foreign) {
-        jump(c, (hg_place){d->floor, d->place.view, d->place.accepted});
-        c->reader.withheld_after = c->reader.withheld_through = 0;
+        r->place = (hg_place){0};
+        r->missed = true;
         hg_position_forget(c);
     } else if (d->result == HG_RESULT_FORBIDDEN) {
         hg_reader_refused(c, HG_ERR_FORBIDDEN);
     } else {
-        hg_link_leave_edge(c, c->link.errands[HG_ERRAND_FETCH].edge);
-        hg_errand_retry(c, HG_ERRAND_FETCH, 0);
+        hg_errand_refused(c, HG_ERRAND_FETCH);
     }
 }
 
@@ -123,6 +142,7 @@ static bool take_records(hg_client *c, const hg_delivery *d, bool cut, uint64_t 
         return false;
     }
     hg_errand_stop(c, HG_ERRAND_FETCH);
+    r->missed = r->missed || d->released;
     hg_reader_hear(c, d->caught_up ? 0 : HG_NEWEST_UNKNOWN);
     if (!d->has_record) {
         if (d->place.commit >= r->place.commit) {
@@ -195,6 +215,7 @@ bool hg_reader_event(hg_client *c, hg_event *event) {
     hg_reader *r = &c->reader;
     if (r->missed) {
         r->missed = false;
+        r->unsaved = true;
         event->type = HG_EVENT_COMMANDS_MISSED;
         return true;
     }
@@ -216,8 +237,7 @@ hg_status hg_command_done(hg_client *client) {
     if (!client->stopped && r->holding != HG_EVENT_NONE && r->reported) {
         hg_read_timer(client);
         if (r->withheld) {
-            r->withheld_after = r->withheld_through == 0 ? r->command.commit - 1 : r->withheld_after;
-            r->withheld_through = r->command.commit;
+            withhold(r, r->command.commit - 1, r->command.commit);
         }
         r->holding = HG_EVENT_NONE;
         r->place = r->next;

@@ -3,6 +3,8 @@
 #include "client.h"
 #include "text.h"
 
+#include <string.h>
+
 enum {
     ANSWER_MS = 20000, /* an edge lets a request wait 10 s for the signer */
     READS_IN_A_POLL = 64
@@ -24,6 +26,13 @@ hg_status hg_renewal_note_certificate(hg_client *c) {
         return HG_ERR_OTHER_DEVICE;
     }
     c->owner = owner;
+    uint64_t origin = hg_origin(c, &own);
+    if (origin != 0 && c->pass.origin != 0 && origin != c->pass.origin) {
+        /* Commit numbers and revocations of an unrelated cluster, such as a test bench, mean nothing here. */
+        memset(&c->reader, 0, sizeof c->reader);
+        memset(&c->pass, 0, sizeof c->pass);
+    }
+    c->pass.origin = origin != 0 ? origin : c->pass.origin;
     uint64_t hash = hg_short_hash(c, platform->certificates(platform->context)->certificates[0]);
     if (hash != c->pass.certificate) {
         c->pass.certificate = hash;
@@ -88,7 +97,13 @@ static void take_answer(hg_client *c, hg_bytes answer) {
     hg_renewal *r = &c->renewal;
     hg_chain chain;
     hg_output out = hg_output_to(c->config.renewal_buffer, answer.size); /* over the answer itself */
-    bool good = hg_contains(answer, "\"date_ms\"") && !hg_contains(answer, "\"error\"");
+    hg_input dated = hg_input_of(answer);
+    hg_take_until(&dated, "\"date_ms\":");
+    uint32_t date = (uint32_t)(hg_take_decimal(&dated) / HG_SECOND);
+    bool good = !dated.overrun && !hg_contains(answer, "\"error\"");
+    if (date != 0) {
+        hg_set_date(c, date); /* by a date that is far ahead, each new certificate would be due at once */
+    }
     decode_chain(answer, &out, &chain);
     good = good && (r->confirming || hg_trust_renewal(c, &chain, platform->tls_peer(platform->context)));
     hg_hang_up(c);
@@ -157,8 +172,10 @@ void hg_renewal_tend(hg_client *c) {
         return;
     }
     bool due = is_renewal_due(c);
-    if ((due || c->pass.unconfirmed) && (n->state == HG_TLS_CLOSED || hg_stream_is_idle(c)) &&
-        hg_is_due(c, hg_max(r->retry_at, n->dial_at))) {
+    /* Errands go first, unless their dials fail, as they do once the certificate has ended. */
+    bool is_free = (n->state == HG_TLS_CLOSED || hg_stream_is_idle(c)) &&
+                   (n->failures > 0 || !hg_link_wants_first_try(c));
+    if ((due || c->pass.unconfirmed) && is_free && hg_is_due(c, hg_max(r->retry_at, n->dial_at))) {
         hg_hang_up(c);
         r->confirming = !due;
         r->asked = false;

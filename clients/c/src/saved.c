@@ -1,6 +1,7 @@
 /* What the client keeps in flash. Each record's fields are listed once, for both saving and loading, in
  * code_state and code_pass. They are little-endian, and follow each other without gaps. A pending write
- * follows the state. A later version may change them only under another version of store.c's records. */
+ * follows the state. A later version may add to the end of the pass, where missing fields are 0. Any other
+ * change needs another version of store.c's records. */
 #include "client.h"
 #include "store.h"
 
@@ -82,7 +83,9 @@ static void code_state(coder *k, hg_client *c, uint64_t *saved_at) {
     code_u64(k, &r->place.accepted);
     code_u64(k, &r->handed);
     code_u64(k, &r->made);
-    code_bool(k, &r->owed);
+    uint64_t due = code_number(k, (unsigned)r->owed | (unsigned)r->missed << 1, 1);
+    r->owed = due & 1;
+    r->missed = due & 2;
     code_u64(k, &r->withheld_after);
     code_u64(k, &r->withheld_through);
 }
@@ -103,6 +106,9 @@ static void code_pass(coder *k, hg_pass *pass) {
     code_u16(k, &pass->ticket_size);
     pass->ticket_size = (uint16_t)hg_min(pass->ticket_size, HG_MAX_TICKET);
     code_bytes(k, pass->ticket, pass->ticket_size);
+    if (k->loading || pass->origin != 0) {
+        code_u64(k, &pass->origin);
+    }
 }
 
 static bool append(hg_client *c, hg_record_kind kind) {

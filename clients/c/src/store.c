@@ -6,6 +6,11 @@
  *
  * Nothing is programmed twice: a record that was torn or has decayed is stepped over. The present sector is
  * the one with the newest state, and is never erased. So a power cut leaves either the old state or the new.
+ *
+ * A cell that the power cut left half charged may read well in one boot, and wrongly or not at all in the
+ * next. A header that has one hides, when it reads well, whatever lies within its size. So nothing is
+ * appended after a bad header. Version 0.7.0 did append there, so the first CHUNK of a record that is not
+ * whole may be followed by another.
  */
 #include "store.h"
 
@@ -31,60 +36,69 @@ static bool is_erased(const uint8_t *bytes, size_t size) {
     return size == 0;
 }
 
+/* One reading of the whole flash. */
+typedef struct {
+    const hg_platform *platform;
+    hg_store *store;
+    hg_extent *newest;
+    uint32_t reads, failed; /* flash with error correction cannot read a unit that was torn */
+} scan;
+
+static bool read_flash(scan *s, uint32_t address, uint8_t *out, size_t size) {
+    bool read = s->platform->flash_read(s->platform->context, address, out, size);
+    s->reads++;
+    s->failed += !read;
+    return read;
+}
+
 /* Tells whether the body at an extent goes on from a CRC to the one that follows it. */
-static hg_status check_body(const hg_platform *platform, hg_extent body, uint32_t crc, bool *sound) {
+static bool is_whole(scan *s, hg_extent body, uint32_t crc) {
     uint8_t chunk[CHUNK];
     for (uint32_t done = 0; done < body.size; done += CHUNK) {
-        size_t size = (size_t)hg_min(CHUNK, body.size - done);
-        if (!platform->flash_read(platform->context, body.address + done, chunk, size)) {
-            return HG_ERR_FLASH;
+        size_t size = hg_at_most(body.size - done, CHUNK);
+        if (!read_flash(s, body.address + done, chunk, size)) {
+            return false;
         }
         crc = hg_crc32(crc, hg_bytes_of(chunk, size));
     }
-    if (!platform->flash_read(platform->context, body.address + body.size, chunk, CRC)) {
-        return HG_ERR_FLASH;
-    }
-    *sound = hg_number_at(chunk, CRC) == crc;
-    return HG_OK;
+    return read_flash(s, body.address + body.size, chunk, CRC) && hg_number_at(chunk, CRC) == crc;
 }
 
-/* Notes a sector's records, and how much of it is not erased. */
-static hg_status scan_sector(hg_store *store, const hg_platform *platform, uint32_t sector, hg_extent *newest,
-                             uint32_t *used) {
-    uint32_t start = sector * platform->sector_size;
+/* Tells whether a unit begins with the header of a record that fits in so many bytes. */
+static bool is_header(const uint8_t *unit, uint32_t room) {
+    uint32_t size = (uint32_t)hg_number_at(unit + 8, 4);
+    return hg_number_at(unit, 2) == MAGIC &&
+           hg_number_at(unit + 12, CRC) == hg_crc32(0, hg_bytes_of(unit, HEADER - CRC)) && size <= room &&
+           footprint(size) <= room;
+}
+
+/* Notes a sector's records, and how much of it may not be programmed. */
+static hg_status scan_sector(scan *s, uint32_t sector, uint32_t *used) {
+    uint32_t sector_size = s->platform->sector_size, start = sector * sector_size;
+    uint32_t begin = 0, end = 0; /* of the last record */
     *used = 0;
-    for (uint32_t at = 0; at < platform->sector_size;) {
+    for (uint32_t at = 0; at < sector_size;) {
         uint8_t unit[HG_FLASH_UNIT];
-        if (!platform->flash_read(platform->context, start + at, unit, sizeof unit)) {
-            return HG_ERR_FLASH;
+        bool read = read_flash(s, start + at, unit, sizeof unit), whole = false;
+        if (read && is_header(unit, sector_size - at)) {
+            uint8_t kind = unit[3];
+            hg_extent body = {.address = start + at + HEADER,
+                              .sequence = (uint32_t)hg_number_at(unit + 4, 4),
+                              .size = (uint32_t)hg_number_at(unit + 8, 4)};
+            if (unit[2] != VERSION || kind >= HG_RECORD_KINDS) {
+                return HG_ERR_NEWER_STATE;
+            }
+            whole = is_whole(s, body, (uint32_t)hg_number_at(unit + 12, CRC));
+            if (whole && body.sequence > s->newest[kind].sequence) {
+                s->newest[kind] = body;
+            }
+            s->store->sequence = hg_at_least(s->store->sequence, body.sequence);
+            begin = at;
+            *used = end = at + footprint(body.size);
+        } else if (at >= end && !(read && is_erased(unit, sizeof unit))) {
+            *used = sector_size;
         }
-        if (is_erased(unit, sizeof unit)) {
-            at += HG_FLASH_UNIT;
-            continue;
-        }
-        uint32_t crc = hg_crc32(0, hg_bytes_of(unit, HEADER - CRC));
-        uint32_t room = platform->sector_size - at;
-        uint8_t kind = unit[3];
-        hg_extent body = {.address = start + at + HEADER,
-                          .sequence = (uint32_t)hg_number_at(unit + 4, 4),
-                          .size = (uint32_t)hg_number_at(unit + 8, 4)};
-        if (hg_number_at(unit, 2) != MAGIC || hg_number_at(unit + 12, CRC) != crc || body.size > room ||
-            footprint(body.size) > room) {
-            *used = at += HG_FLASH_UNIT;
-            continue;
-        }
-        if (unit[2] != VERSION || kind >= HG_RECORD_KINDS) {
-            return HG_ERR_NEWER_STATE;
-        }
-        bool sound = false;
-        if (body.sequence > newest[kind].sequence && check_body(platform, body, crc, &sound) != HG_OK) {
-            return HG_ERR_FLASH;
-        }
-        if (sound) {
-            newest[kind] = body;
-        }
-        store->sequence = (uint32_t)hg_max(store->sequence, body.sequence);
-        *used = at += footprint(body.size);
+        at = whole || (at >= begin + CHUNK && at < end) ? end : at + HG_FLASH_UNIT;
     }
     return HG_OK;
 }
@@ -93,25 +107,44 @@ static bool lies_in(const hg_platform *platform, hg_extent body, uint32_t sector
     return body.size > 0 && body.address / platform->sector_size == sector;
 }
 
-hg_status hg_store_scan(hg_store *store, const hg_platform *platform, hg_extent newest[HG_RECORD_KINDS]) {
-    memset(newest, 0, HG_RECORD_KINDS * sizeof *newest);
+static hg_status scan_all(scan *s) {
+    const hg_platform *platform = s->platform;
+    hg_store *store = s->store;
+    memset(s->newest, 0, HG_RECORD_KINDS * sizeof *s->newest);
+    s->reads = s->failed = 0;
     /* Without a state, the first save finds no room and so erases sector 0. */
     *store = (hg_store){.sector = platform->sector_count - 1, .used = platform->sector_size};
     for (uint32_t sector = 0; sector < platform->sector_count; sector++) {
         uint32_t used = 0;
-        hg_status status = scan_sector(store, platform, sector, newest, &used);
+        hg_status status = scan_sector(s, sector, &used);
         if (status != HG_OK) {
             return status;
         }
-        if (lies_in(platform, newest[HG_RECORD_STATE], sector)) {
+        if (lies_in(platform, s->newest[HG_RECORD_STATE], sector)) {
             store->sector = sector;
             store->used = used;
         }
     }
-    store->pass_misplaced = !lies_in(platform, newest[HG_RECORD_PASS], store->sector);
+    store->pass_misplaced = !lies_in(platform, s->newest[HG_RECORD_PASS], store->sector);
+    store->ends_torn = store->sequence >
+                       hg_at_least(s->newest[HG_RECORD_STATE].sequence, s->newest[HG_RECORD_PASS].sequence);
     store->sequence++; /* a half-programmed header that reads well on another day must not tie with a later
                           one */
-    return HG_OK;
+    return s->failed < s->reads ? HG_OK : HG_ERR_FLASH;
+}
+
+/* A read that fails in passing must not bring an older state back. So failed reads count as torn units only
+ * if a second scan finds the same. */
+hg_status hg_store_scan(hg_store *store, const hg_platform *platform, hg_extent newest[HG_RECORD_KINDS]) {
+    scan s = {.platform = platform, .store = store, .newest = newest};
+    hg_status status = scan_all(&s);
+    uint32_t failed = s.failed, sequence = newest[HG_RECORD_STATE].sequence;
+    if (status != HG_OK || failed == 0) {
+        return status;
+    }
+    status = scan_all(&s);
+    bool same = s.failed == failed && newest[HG_RECORD_STATE].sequence == sequence;
+    return same || s.failed == 0 ? status : HG_ERR_FLASH;
 }
 
 /* Programs bytes in whole units, and reads them back. */

@@ -43,6 +43,21 @@ bool hg_own_certificate(const hg_client *c, hg_certificate *own) {
     return chain != NULL && chain->count > 0 && hg_parse_certificate(chain->certificates[0], own);
 }
 
+uint64_t hg_origin(const hg_client *c, const hg_certificate *own) {
+    const hg_platform *platform = c->config.platform;
+    const hg_chain *chain = platform->certificates(platform->context);
+    hg_certificate authority;
+    hg_bytes id;
+    if (hg_find_field(own, "origin", 0, &id)) { /* under a utility's own authority */
+        return hg_hex_prefix(id);
+    }
+    if (chain->count < 2) {
+        return 0;
+    }
+    hg_parse_certificate(chain->certificates[1], &authority);
+    return hg_equal(authority.path, hg_text("v1/authority")) ? hg_hex_prefix(authority.host) : 0;
+}
+
 static uint64_t cluster_of(const hg_certificate *certificate) {
     hg_bytes id;
     return hg_hex_prefix(hg_find_field(certificate, "cluster", 0, &id) ? id : certificate->host);

@@ -148,7 +148,7 @@ typedef struct {
     uint64_t id;
     uint8_t result;
     bool caught_up, foreign;
-    uint64_t floor;
+    bool released; /* it passes over records that the device will never get */
     hg_place place;
     bool has_record; /* the rest is of its first record */
     hg_command command;

@@ -258,6 +258,7 @@ void hg_writer_take(hg_client *c, const hg_answer *answer) {
     }
     if (granted || ended) {
         hg_reader_hear(c, answer->newest != 0 ? answer->newest : HG_NEWEST_UNKNOWN);
+        hg_link_retry_reads(c);
     }
     if (!granted && !ended) {
         hg_errand_retry(c, HG_ERRAND_WRITE, answer->retry_after_ms);

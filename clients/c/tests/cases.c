@@ -342,6 +342,256 @@ static void a_decayed_record_hides_no_later_one(void) {
     }
 }
 
+/* Cuts the power at the end of one of the programs of a reading's first save. */
+static bool tear_reading(unsigned program) {
+    w.faults.weak_in = program;
+    if (setjmp(w.power_cut) != 0) {
+        return true;
+    }
+    device_publish(190);
+    w.faults.weak_in = 0;
+    return false;
+}
+
+static void boot_with_weak_cell(bool reads_badly) {
+    weak.reads_badly = reads_badly;
+    device_boot();
+}
+
+/* The simulated cluster and device check that no reading is stored twice, and no command is run twice. */
+static void a_half_charged_cell_doubles_nothing_however_it_reads(void) {
+    for (unsigned variant = 0; variant < 640; variant++) {
+        bool bad_first = variant % 2;
+        begin(__func__, HG_WAKE_BY_UDP, true, true);
+        w.faults.error_correction = variant / 2 % 2;
+        write_reading(HG_STORED);
+        w.seed += variant;
+        if (!tear_reading(1 + variant / 8 % 8)) {
+            continue;
+        }
+        boot_with_weak_cell(bad_first);
+        if (variant / 4 % 2) {
+            cluster_add_command(8, 0);
+            device_run_for(20 * HG_SECOND);
+            CHECK(w.commands[0].run);
+        } else {
+            for (device_publish(190); w.runs[2] == 0;) {
+                device_run_for(1);
+            }
+        }
+        boot_with_weak_cell(!bad_first);
+        CHECK(d.taken == 2 || w.runs[2] == 0);
+        device_run_for(20 * HG_SECOND);
+        write_reading(HG_STORED);
+    }
+}
+
+static void a_record_that_version_0_7_put_after_a_torn_header_is_found(void) {
+    begin(__func__, HG_WAKE_BY_WRITES, false, true);
+    write_reading(HG_STORED);
+    uint32_t torn_at = d.client.store.used;
+    CHECK(tear_reading(1));
+    weak = (torn_cell){torn_at, 1, false};
+    boot_with_weak_cell(true);
+    d.client.store.used = torn_at + 64;
+    device_publish(8);
+    boot_with_weak_cell(false);
+    CHECK(d.taken == 2);
+}
+
+static unsigned reads_left;
+static bool (*sound_read)(void *, uint32_t, uint8_t *, size_t);
+static bool fails_for_good;
+
+static bool failing_read(void *context, uint32_t address, uint8_t *out, size_t size) {
+    bool fails = reads_left == 0;
+    reads_left -= !fails || !fails_for_good;
+    return !fails && sound_read(context, address, out, size);
+}
+
+static void a_read_that_fails_in_passing_brings_no_older_state_back(void) {
+    begin(__func__, HG_WAKE_BY_WRITES, false, true);
+    write_reading(HG_STORED);
+    write_reading(HG_STORED);
+    hg_config config = d.client.config;
+    sound_read = d.platform.flash_read;
+    d.platform.flash_read = failing_read;
+    for (unsigned variant = 0; variant < 200; variant++) {
+        fails_for_good = variant % 2;
+        reads_left = variant / 2;
+        CHECK(hg_open(&d.client, &config) == HG_ERR_FLASH ||
+              (hg_last_write(&d.client).label == 2 && hg_last_write(&d.client).outcome == HG_STORED));
+    }
+}
+
+static void run_command(size_t size, uint64_t life_ms) {
+    cluster_add_command(size, life_ms);
+    device_run_for(HG_MINUTE);
+    CHECK(w.commands[w.command_count - 1].reported && w.position >= w.commands[w.command_count - 1].commit);
+}
+
+static void new_flash_runs_no_confirmed_command_after_a_salvage(void) {
+    for (int variant = 0; variant < 2; variant++) {
+        begin(__func__, HG_WAKE_BY_UDP, true, true);
+        run_command(8, 0);
+        run_command(8, 0);
+        reset_flash();
+        device_boot();
+        device_run_for(HG_MINUTE);
+        cluster_salvage(2, variant == 0 ? w.position : w.commands[0].commit, 0, 0);
+        device_run_for(HG_HOUR);
+        CHECK(d.doubtful == (unsigned)variant && d.missed == 1);
+        run_command(8, 0);
+    }
+}
+
+/* The simulated cluster checks that each advance names what the device has not run. */
+static void a_command_that_was_not_run_is_not_confirmed_after_a_salvage(void) {
+    for (int variant = 0; variant < 4; variant++) {
+        bool oversized = variant % 2, foreign = variant / 2;
+        begin(__func__, HG_WAKE_BY_UDP, true, true);
+        run_command(8, 0);
+        uint64_t position = w.position;
+        run_command(oversized ? 3000 : 8, oversized ? 0 : 1);
+        CHECK(!w.commands[1].run);
+        uint64_t passed = w.commands[1].commit;
+        cluster_salvage(2, position, foreign ? passed - 1 : cluster.commit, passed);
+        device_run_for(HG_HOUR);
+        run_command(8, 0);
+    }
+}
+
+static void a_cancelled_command_is_reported_through_a_power_cut(void) {
+    for (int variant = 0; variant < 2; variant++) {
+        begin(__func__, HG_WAKE_BY_WRITES, true, true);
+        write_reading(HG_STORED);
+        cluster_add_command(8, 0);
+        w.commands[0].cancelled = true;
+        cluster_add_command(8, 0);
+        device_publish(190);
+        for (hg_event event; variant == 1 && d.client.reader.place.commit < w.commands[0].commit;) {
+            CHECK(hg_poll(&d.client, &event) == HG_OK);
+            d.client.reader.missed =
+                event.type == HG_EVENT_COMMANDS_MISSED; /* as if another event came first */
+            wait_until(w.now + 1);
+        }
+        if (variant == 1) {
+            hg_save(&d.client);
+            device_boot();
+            device_publish(190);
+        }
+        device_run_for(20 * HG_SECOND);
+        CHECK(d.missed == 1 && w.commands[1].run);
+    }
+}
+
+static void use_credential_of(const char *origin) {
+    char uri[128];
+    (void)snprintf(uri, sizeof uri, "harrowgate://c1/v1/gateway?issued=1800000000000000000&origin=%s",
+                   origin);
+    credential.certificates[0] =
+        make_certificate((uint8_t *)credential.certificates[0].data, "meter", uri, 0);
+    device_boot();
+}
+
+static void a_test_cluster_s_commands_cast_no_doubt_on_the_real_one_s(void) {
+    begin(__func__, HG_WAKE_BY_UDP, true, true);
+    use_credential_of("7e57");
+    cluster.commit += 1000000;
+    run_command(8, 0);
+    reset_cluster();
+    cluster.id = 2;
+    w.command_count = d.last_run = 0;
+    w.position = 0;
+    use_credential_of("4ea1");
+    run_command(8, 0);
+    CHECK(w.commands[0].run);
+}
+
+static void a_listener_on_tls_leaves_an_edge_that_is_cut_off(void) {
+    begin(__func__, HG_WAKE_BY_TCP, true, true);
+    w.faults.udp_blocked = true;
+    write_reading(HG_STORED);
+    w.faults.cut_off[d.client.connection.edge] = true;
+    cluster_add_command(8, 0);
+    device_run_for(HG_SECOND);
+    write_reading(HG_STORED);
+    CHECK(w.commands[0].run);
+}
+
+static void a_device_may_sleep_while_its_commands_are_put_off(void) {
+    for (int variant = 0; variant < 2; variant++) {
+        begin(__func__, HG_WAKE_BY_WRITES, true, true);
+        w.faults.udp_blocked = variant == 1;
+        write_reading(HG_STORED);
+        cluster_add_command(8, 0);
+        for (int reading = 0; reading < 4; reading++) {
+            uint64_t woke = w.now;
+            w.faults.reads_put_off = reading < 3;
+            for (device_publish(190); device_is_pending() || hg_is_busy(&d.client); device_run_for(1)) {
+                CHECK(w.now < woke + 20 * HG_SECOND);
+            }
+            sleep_for(reading == 2 ? 1 : 15 * HG_MINUTE);
+        }
+        CHECK(w.commands[0].run);
+    }
+}
+
+static void a_day_of_refused_reads_takes_few_handshakes(void) {
+    begin(__func__, HG_WAKE_BY_TCP, true, true);
+    w.faults.udp_blocked = w.faults.reads_put_off = true;
+    device_run_for(DAY);
+    CHECK(w.dials < 8 * 24);
+}
+
+static void a_timer_that_jumps_ahead_stops_nothing(void) {
+    static const unsigned days[] = {55, 57 * 365};
+    for (unsigned variant = 0; variant < 4; variant++) {
+        begin(__func__, variant / 2 ? HG_WAKE_BY_UDP : HG_WAKE_BY_WRITES, true, true);
+        write_reading(HG_STORED);
+        w.timer_ahead = days[variant % 2] * DAY;
+        device_run_for(variant / 2 * HG_MINUTE);
+        write_reading(HG_STORED);
+        CHECK(w.renewals <= 1);
+    }
+}
+
+static void a_timer_that_jumps_past_the_edges_certificates_is_put_right_by_the_ticket(void) {
+    begin(__func__, HG_WAKE_BY_WRITES, false, true);
+    credential.certificates[0] =
+        make_certificate((uint8_t *)credential.certificates[0].data, "meter",
+                         "harrowgate://c1/v1/gateway?issued=1800000000000000000", 260);
+    device_boot();
+    write_reading(HG_STORED);
+    w.timer_ahead = DAY * 11 * 365;
+    write_reading(HG_STORED);
+}
+
+static void a_write_by_tls_does_not_wait_for_the_signer(void) {
+    begin(__func__, HG_WAKE_BY_WRITES, false, true);
+    write_reading(HG_STORED);
+    sleep_for(55 * DAY);
+    w.faults.signer_frozen = true;
+    device_boot();
+    device_publish(LARGEST_WRITE);
+    device_run_for(2 * HG_SECOND);
+    CHECK(d.outcomes[d.taken] == HG_STORED);
+}
+
+static void an_edge_that_has_returned_soon_wakes_the_device(void) {
+    for (hg_wake wake = HG_WAKE_BY_UDP; wake <= HG_WAKE_BY_TCP; wake++) {
+        begin(__func__, wake, true, true);
+        w.faults.down[0] = w.faults.down[1] = true;
+        device_run_for(100 * HG_SECOND);
+        w.faults.down[0] = w.faults.down[1] = false;
+        device_run_for(10 * HG_SECOND);
+        w.faults.down[2] = w.faults.down[3] = true;
+        cluster_add_command(8, 0);
+        device_run_for(2 * HG_SECOND);
+        CHECK(w.commands[0].run);
+    }
+}
+
 /* Devices in the field have this layout, so no change may alter it without a new version. */
 static void the_layout_of_flash_stays(void) {
     begin(__func__, HG_WAKE_BY_WRITES, true, true);
@@ -349,8 +599,8 @@ static void the_layout_of_flash_stays(void) {
     c->seen = 1;
     c->link = (hg_link){.date_offset = 2, .trip = 3, .edge = 4, .misses = 5};
     c->writer = (hg_writer){{6, HG_STORED, 7, 8, 9, 10}, {11}, {12}, {13}, 14, true, 15, 16, .size = 0};
-    c->reader = (hg_reader){17, {18, 19, 20}, 21, 22, true, 23, 24, .newest = 0};
-    c->pass = (hg_pass){{25}, 26, {27}, 28, 29, 1, {30}, {31}, {{32, 33}}, 34, true};
+    c->reader = (hg_reader){17, {18, 19, 20}, 21, 22, true, 23, 24, false, .newest = 0};
+    c->pass = (hg_pass){{25}, 26, {27}, 28, 29, 1, {30}, {31}, {{32, 33}}, 34, true, 0};
     hg_save_pass(c);
     CHECK(c->store.used == 496 && hg_crc32(0, hg_bytes_of(flash, c->store.used)) == 0x10aa195f);
 }
@@ -377,6 +627,20 @@ int main(void) {
     a_topic_is_utf8_without_controls();
     the_least_sector_holds_the_largest_write_and_ticket();
     a_decayed_record_hides_no_later_one();
+    a_half_charged_cell_doubles_nothing_however_it_reads();
+    a_record_that_version_0_7_put_after_a_torn_header_is_found();
+    a_read_that_fails_in_passing_brings_no_older_state_back();
+    new_flash_runs_no_confirmed_command_after_a_salvage();
+    a_command_that_was_not_run_is_not_confirmed_after_a_salvage();
+    a_cancelled_command_is_reported_through_a_power_cut();
+    a_test_cluster_s_commands_cast_no_doubt_on_the_real_one_s();
+    a_listener_on_tls_leaves_an_edge_that_is_cut_off();
+    a_device_may_sleep_while_its_commands_are_put_off();
+    a_day_of_refused_reads_takes_few_handshakes();
+    a_timer_that_jumps_ahead_stops_nothing();
+    a_timer_that_jumps_past_the_edges_certificates_is_put_right_by_the_ticket();
+    a_write_by_tls_does_not_wait_for_the_signer();
+    an_edge_that_has_returned_soon_wakes_the_device();
     the_layout_of_flash_stays();
     return 0;
 }

@@ -19,6 +19,8 @@ static struct {
     uint64_t voucher_last, voucher_until;
     uint64_t lost_through; /* commit numbers through here are of a history that was lost */
     uint64_t view, made;
+    uint64_t shared_through; /* a place of an earlier view is foreign only above this */
+    uint64_t floor;          /* at which the histories diverge, or 0 if that is not known */
 } table;
 
 void reset_cluster(void) {
@@ -65,6 +67,23 @@ void cluster_go_back(bool new_id) {
     for (unsigned edge = 0; edge < EDGES; edge++) {
         edge_restart(edge);
     }
+}
+
+void cluster_salvage(unsigned commands, uint64_t position, uint64_t shared_through, uint64_t floor) {
+    uint64_t made = table.made;
+    cluster_go_back(true);
+    table.made = made;
+    table.shared_through = shared_through;
+    table.floor = floor;
+    w.command_count = commands;
+    w.position = position;
+    for (command *c = w.commands; c < w.commands + commands; c++) {
+        c->notice_sent = false;
+    }
+}
+
+static bool is_foreign(uint64_t commit, uint64_t view) {
+    return view != table.view && (table.shared_through == 0 || commit > table.shared_through);
 }
 
 static void run_write(uint64_t checksum, uint64_t label) {
@@ -197,19 +216,21 @@ void cluster_fetch(hg_input request, hg_output *answer, uint64_t waited_ms) {
     hg_put_number(answer, hg_take_u64(&request), 8);
     uint64_t after = hg_take_u64(&request);
     hg_take(&request, 42);
-    bool foreign = hg_take_u8(&request) & 16 && hg_take_u64(&request) != table.view;
-    bool refused = foreign || chance(w.faults.refusal);
+    bool foreign = hg_take_u8(&request) & 16 && is_foreign(after, hg_take_u64(&request));
+    bool refused = foreign || w.faults.reads_put_off || chance(w.faults.refusal);
     command *next = w.commands, *end = w.commands + (refused ? 0 : w.command_count);
     while (next < end && next->commit <= after) {
         next++;
     }
+    bool released = next < end && next->cancelled, has_record = next < end && !released;
     hg_put_number(answer, foreign ? HG_RESULT_INVALID : refused ? HG_RESULT_RETRY_LATER : HG_RESULT_OK, 1);
-    hg_put_number(answer, 64U | (unsigned)foreign << 5 | (!refused && next + 1 >= end), 1);
+    hg_put_number(answer,
+                  64U | (unsigned)foreign << 5 | (unsigned)released << 3 | (!refused && next + 1 >= end), 1);
     hg_put_number(answer, next + 1 < end ? next->commit : cluster.commit, 8);
-    hg_put_number(answer, 0, 8);
+    hg_put_number(answer, table.floor, 8);
     hg_put_number(answer, cluster.commit, 8);
-    hg_put_number(answer, next < end, 4);
-    if (next < end) {
+    hg_put_number(answer, has_record, 4);
+    if (has_record) {
         put_record(answer, next, waited_ms);
     }
     hg_put_number(answer, table.view, 8);
@@ -222,7 +243,7 @@ static void advance(uint64_t to, uint64_t withheld_after, uint64_t withheld_thro
     for (command *c = w.commands; c < w.commands + w.command_count && w.faults.hostile == 0; c++) {
         if (c->commit > w.position && c->commit <= to) {
             bool withheld = c->commit > withheld_after && c->commit <= withheld_through;
-            CHECK(c->reported && (c->run || withheld || c->notice_sent));
+            CHECK(c->cancelled || (c->reported && (c->run || withheld || c->notice_sent)));
         }
     }
     w.position = hg_max(w.position, to);
@@ -238,10 +259,10 @@ void cluster_position(hg_input request, hg_output *answer) {
         after = hg_take_u64(&request);
         through = hg_take_u64(&request);
     }
-    bool foreign = op >= 128 && hg_number_at(hg_take(&request, 16).data, 8) != table.view;
+    bool foreign = op >= 128 && is_foreign(commit, hg_number_at(hg_take(&request, 16).data, 8));
     uint64_t made = hg_take_u64(&request);
     CHECK(!request.overrun && request.rest.size == 0);
-    if (chance(w.faults.refusal)) {
+    if (w.faults.reads_put_off || chance(w.faults.refusal)) {
         result = HG_RESULT_RETRY_LATER;
     } else if (op % 128 == 1) {
         table.made = table.made != 0 ? table.made : ++cluster.commit;

@@ -52,11 +52,14 @@ void device_boot(void) {
                         .renewal_buffer = renewal_buffer,
                         .renewal_buffer_size = sizeof renewal_buffer};
     memset(write_buffer, 0, sizeof write_buffer);
-    CHECK(hg_open(&d.client, &config) == HG_OK);
+    need_flash(hg_open(&d.client, &config));
     hg_write last = hg_last_write(&d.client);
     CHECK(last.label == d.taken || last.label == d.published);
     d.published = d.taken = last.label;
-    if (last.outcome == HG_PENDING) {
+    hg_outcome told = d.outcomes[last.label];
+    if (last.outcome == HG_PENDING && weak.reads_badly && (told == HG_STORED || told == HG_REFUSED)) {
+        d.outcomes[last.label] = HG_NO_WRITE; /* the save of that outcome was cut short */
+    } else if (last.outcome == HG_PENDING) {
         CHECK(d.outcomes[last.label] == HG_NO_WRITE);
     } else if (last.outcome != HG_NO_WRITE) {
         check_outcome(last);
@@ -87,7 +90,8 @@ void device_give_up(void) {
 static void check_command(hg_event_type type, const hg_command *heard) {
     unsigned index = 0;
     while (index < w.command_count && w.commands[index].commit != heard->commit) {
-        CHECK(w.commands[index++].reported);
+        CHECK(w.commands[index].cancelled ? d.missed > 0 : w.commands[index].reported);
+        index++;
     }
     CHECK(index < w.command_count);
     command *c = &w.commands[index];
@@ -128,12 +132,15 @@ void device_run_for(uint64_t ms) {
             check_outcome(event.write);
         } else if (event.type >= HG_EVENT_COMMAND && event.type <= HG_EVENT_OVERSIZED_COMMAND) {
             take_command(&event);
+        } else if (event.type == HG_EVENT_COMMANDS_MISSED) {
+            d.missed++;
         } else if (event.type == HG_EVENT_TROUBLE) {
-            CHECK(w.faults.hostile > 0 ||
-                  (event.trouble != HG_ERR_PROTOCOL && event.trouble != HG_ERR_UNTRUSTED_EDGE));
+            CHECK(w.faults.hostile > 0 || (event.trouble != HG_ERR_PROTOCOL &&
+                                           (event.trouble != HG_ERR_UNTRUSTED_EDGE || w.timer_ahead > 0)));
         } else if (event.type == HG_EVENT_NONE) {
             CHECK(event.wake_at != HG_NEVER || !device_is_pending());
-            wait_until(hg_min(event.wake_at, until - w.boot_time) + w.boot_time);
+            uint64_t timer_lag = w.boot_time - w.timer_ahead;
+            wait_until(hg_min(event.wake_at, until - timer_lag) + timer_lag);
         }
         polls = w.now == last ? polls + 1 : 0;
         CHECK(polls < 1000);

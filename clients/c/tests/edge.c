@@ -232,6 +232,11 @@ static void serve(request *r, hg_bytes frame) {
         stream.connection = sealed ? stream.connection : 0;
         return;
     }
+    bool put_off = w.faults.reads_put_off;
+    if (w.faults.cut_off[r->from.edge] && type == HG_TYPE_SUBMIT) {
+        return;
+    }
+    w.faults.reads_put_off = put_off || w.faults.cut_off[r->from.edge];
     if (sealed && !listens && chance(w.faults.refusal)) {
         type = draw(2) ? HG_TYPE_CUT_OFF : type;
         reply(r, type == HG_TYPE_CUT_OFF ? type : HG_TYPE_HELD, hg_written(&out));
@@ -256,6 +261,7 @@ static void serve(request *r, hg_bytes frame) {
     } else {
         CHECK(type == HG_TYPE_CUT_OFF);
     }
+    w.faults.reads_put_off = put_off;
 }
 
 static void take_datagram(route from, hg_bytes datagram) {
@@ -291,7 +297,9 @@ static void take_datagram(route from, hg_bytes datagram) {
 static void renew(route to, hg_bytes ask) {
     uint8_t text[2048], der[512];
     hg_output out = hg_output_to(text, sizeof text);
-    hg_put(&out, hg_text("{\"date_ms\":1,\"certificates\":\""));
+    char head[64];
+    (void)snprintf(head, sizeof head, "{\"date_ms\":%lu000,\"certificates\":\"", (unsigned long)date());
+    hg_put(&out, hg_text(head));
     for (int i = 0; i < 2 && hg_contains(ask, "request"); i++) {
         hg_put(&out, hg_text("-----BEGIN CERTIFICATE-----\\n"));
         hg_put_base64(&out, i == 0 ? own_certificate(der, w.renewals + 1) : credential.certificates[1]);
@@ -319,7 +327,9 @@ static void take_stream(route from, hg_bytes bytes) {
         return;
     }
     if (stream.for_renewal) {
-        renew(from, bytes);
+        if (!w.faults.signer_frozen) {
+            renew(from, bytes);
+        }
         return;
     }
     CHECK(stream.size + bytes.size <= sizeof stream.bytes);

@@ -5,7 +5,10 @@
 
 uint8_t flash[SECTORS * SECTOR];
 
+torn_cell weak;
+
 void reset_flash(void) {
+    weak = (torn_cell){0};
     memset(flash, 0xff, sizeof flash);
 }
 
@@ -13,7 +16,21 @@ static bool flash_read(void *context, uint32_t address, uint8_t *out, size_t siz
     (void)context;
     CHECK(address <= sizeof flash && size <= sizeof flash - address);
     memcpy(out, flash + address, size);
-    return true;
+    if (!weak.reads_badly || weak.address < address || weak.address - address >= size) {
+        return true;
+    }
+    out[weak.address - address] |= weak.bit;
+    return !w.faults.error_correction;
+}
+
+/* Cuts the power as a program ends, which leaves one cell half charged. */
+static void leave_weak(uint32_t address, hg_bytes data) {
+    memcpy(flash + address, data.data, data.size);
+    for (weak.bit = 0; weak.bit == 0;) {
+        size_t at = (size_t)draw(draw(2) ? HG_FLASH_UNIT : data.size);
+        weak = (torn_cell){address + (uint32_t)at, (uint8_t)(~data.data[at] & 1U << draw(8)), false};
+    }
+    longjmp(w.power_cut, 1);
 }
 
 static bool flash_program(void *context, uint32_t address, hg_bytes data) {
@@ -21,6 +38,9 @@ static bool flash_program(void *context, uint32_t address, hg_bytes data) {
     CHECK(address % HG_FLASH_UNIT == 0 && data.size % HG_FLASH_UNIT == 0 && data.size > 0);
     CHECK(address < sizeof flash && address / SECTOR == (address + data.size - 1) / SECTOR);
     w.trace = mix(w.trace + address, data);
+    if (w.faults.weak_in > 0 && --w.faults.weak_in == 0) {
+        leave_weak(address, data);
+    }
     size_t whole = chance(w.faults.power_cut) ? (size_t)draw(data.size + 1) : SIZE_MAX;
     for (size_t i = 0; i < data.size; i++) {
         CHECK(flash[address + i] == 0xff);
@@ -54,6 +74,7 @@ static bool flash_erase(void *context, uint32_t sector) {
         return false;
     }
     memset(cells, 0xff, SECTOR);
+    weak = weak.address / SECTOR == sector ? (torn_cell){0} : weak;
     w.erases++;
     return true;
 }

@@ -32,7 +32,7 @@ bool chance(unsigned thousandths) {
 
 static uint64_t now_ms(void *context) {
     (void)context;
-    return w.now - w.boot_time;
+    return w.now - w.boot_time + w.timer_ahead;
 }
 
 static void random_bytes(void *context, uint8_t *out, size_t size) {
@@ -122,7 +122,7 @@ hg_bytes make_certificate(uint8_t out[512], const char *name, const char *uri, u
 
 hg_bytes own_certificate(uint8_t out[512], unsigned renewals) {
     char uri[200];
-    unsigned long date = FIRST_DATE + (unsigned long)(renewals > 0 ? w.now / HG_SECOND + 1 : 0);
+    unsigned long date = FIRST_DATE + (unsigned long)(renewals > 0 ? w.now / HG_SECOND + renewals : 0);
     (void)snprintf(uri, sizeof uri,
                    "harrowgate://c1/v1/gateway?issued=%lu000000000&renewed=%lu000000000&topic=t",
                    (unsigned long)FIRST_DATE, date);

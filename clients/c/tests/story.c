@@ -20,7 +20,7 @@ static size_t draw_size(void) {
 
 static void strike(void) {
     unsigned edge = (unsigned)draw(EDGES);
-    switch (draw(12)) {
+    switch (draw(13)) {
     case 0:
     case 1:
         w.faults.down[edge] = !w.faults.down[edge];
@@ -41,6 +41,9 @@ static void strike(void) {
         break;
     case 7:
         device_give_up();
+        break;
+    case 9:
+        w.faults.weak_in = weak.bit == 0 ? 1 + (unsigned)draw(12) : 0;
         break;
     case 8: /* a long sleep */
         for (uint64_t until = w.now + draw(draw(4) > 0 ? HG_HOUR : 20 * DAY); w.now < until;) {
@@ -96,10 +99,12 @@ void play_story(uint64_t seed, hg_bytes script, unsigned hostile) {
     w.faults.power_cut = sometimes(10);
     w.faults.bad_flash = sometimes(2);
     w.faults.slow_command = sometimes(1000);
+    w.faults.error_correction = draw(4) == 0;
     w.faults.hostile = hostile;
     steps = 0;
     if (setjmp(w.power_cut) != 0) {
         wait_until(w.now + draw(2000));
+        weak.reads_badly = weak.bit != 0 && draw(2);
     }
     device_boot();
     while (steps++ < (script.size > 0 ? FUZZED_STEPS : STEPS)) {

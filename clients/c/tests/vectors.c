@@ -128,13 +128,12 @@ static void record(hg_bytes whole, uint64_t commit, hg_bytes topic, hg_bytes sen
           hg_equal(d.command.payload, payload));
 }
 
-static void delivery(hg_bytes whole, uint64_t id, uint64_t result, uint64_t floor, uint64_t through,
-                     uint64_t view, uint64_t accepted) {
+static void delivery(hg_bytes whole, uint64_t id, uint64_t result, uint64_t through, uint64_t view,
+                     uint64_t accepted) {
     hg_delivery d;
     CHECK(hg_decode_delivery(body_of(whole, HG_TYPE_DELIVERY), false, &d) && d.id == id &&
           d.result == result);
-    CHECK(d.floor == floor && d.place.commit == through && d.place.view == view &&
-          d.place.accepted == accepted);
+    CHECK(d.place.commit == through && d.place.view == view && d.place.accepted == accepted);
 }
 
 static void await(hg_bytes whole, uint64_t id, uint64_t after, uint64_t view, uint64_t accepted,

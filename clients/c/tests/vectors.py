@@ -49,7 +49,7 @@ def frame(name, kind, whole, f):
         r = f["records"][0]
         call(name, "record", whole, r["commit"], r["topic"], r["credential"], r["payload"])
     elif kind == "delivery":
-        call(name, "delivery", whole, f["id"], f["result"], f["floor"], *place(f, "through"))
+        call(name, "delivery", whole, f["id"], f["result"], *place(f, "through"))
 
 
 folder = Path(sys.argv[1])

@@ -25,17 +25,24 @@ enum {
 typedef struct {
     unsigned loss, duplicate, late, broken_stream, refusal, power_cut, bad_flash, slow_command, hostile;
     bool tickets_lack_prefixes, may_not_read, no_exporter, udp_blocked, down[EDGES];
+    bool cut_off[EDGES]; /* from the replicas */
+    bool reads_put_off;  /* at every edge */
+    bool signer_frozen;
+    unsigned weak_in;      /* the power fails at the end of this program from now, unless it is 0 */
+    bool error_correction; /* a read fails if it has a cell that reads badly */
 } faults;
 
 typedef struct {
     uint64_t commit, expires;
     size_t size;
     bool notice_sent; /* so the cluster does not count it as delivered */
+    bool cancelled;   /* after a salvage */
     bool run, reported;
 } command;
 
 typedef struct {
     uint64_t seed, now, boot_time;
+    uint64_t timer_ahead;
     hg_bytes script; /* a fuzzer's bytes, which are drawn before the seed's */
     faults faults;
     jmp_buf power_cut;
@@ -73,6 +80,13 @@ hg_bytes own_certificate(uint8_t out[512], unsigned renewals);
 extern hg_chain credential;
 
 /* flash.c */
+typedef struct {
+    uint32_t address;
+    uint8_t bit;      /* 0 if there is none */
+    bool reads_badly; /* in this boot */
+} torn_cell;
+
+extern torn_cell weak;
 extern uint8_t flash[SECTORS * SECTOR];
 void reset_flash(void);
 void add_flash(hg_platform *platform);
@@ -121,6 +135,9 @@ void cluster_add_command(size_t size, uint64_t life_ms);
 void cluster_meet_rival(void);
 void cluster_evict(void);
 void cluster_go_back(bool new_id);
+/* Goes back to a disk that has so many commands and that position, and knows the places through a commit
+ * number. */
+void cluster_salvage(unsigned commands, uint64_t position, uint64_t shared_through, uint64_t floor);
 
 /* device.c: a program on the library, which checks each event against the cluster's knowledge. */
 typedef struct {
@@ -132,7 +149,7 @@ typedef struct {
     uint64_t taken;     /* and the last that it has taken */
     hg_outcome outcomes[WRITES];
     unsigned last_run; /* of the commands, plus one */
-    unsigned doubtful, expired;
+    unsigned doubtful, expired, missed;
 } device;
 
 extern device d;
