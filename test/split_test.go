@@ -197,6 +197,13 @@ func TestAnEdgeAndAnOperatorThatWereAwayFindEveryGroup(t *testing.T) {
 	night.expectGroups(2) // which needs every edge to be ready for both
 }
 
+// This is what "up" does when a start takes long.
+func TestAClusterThatLearnsOfItsSplitOnlyAfterItsLaunchGetsReady(t *testing.T) {
+	c := start(t, local.Options{Dir: t.TempDir(), Replicas: 3, Edges: 1})
+	c.resize("split 0")
+	c.must(c.WaitReady(c.ctx()))
+}
+
 func TestUpStartsTheReplicasOfASplit(t *testing.T) {
 	t.Parallel()
 	dir := filepath.Join(t.TempDir(), "demo")

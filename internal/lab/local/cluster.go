@@ -24,7 +24,6 @@ import (
 	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/ops/layout"
 	"corvale.example/harrowgate/internal/proto/pki"
-	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // InjectedPrefix begins the hidden subcommands that run a replica or an edge under fault injection.
@@ -78,7 +77,6 @@ type Cluster struct {
 	lock    io.Closer
 	ports   ports
 	others  others
-	probes  []*pki.Credential // ask edges for a greeting, one for each group
 
 	powerLosses atomic.Uint64
 	copied      atomic.Bool // scratch has been used
@@ -163,13 +161,6 @@ func (c *Cluster) open() (err error) {
 		if r, err := config.LoadReplica(filepath.Dir(c.Replicas[old.Index].Data)); err == nil {
 			c.Config = c.Config.WithMoves(r.Group().Index, append(make([]config.Residence, r.Index), r.Residence()))
 		}
-	}
-	for group := range c.Config.GroupCount() {
-		probe, err := c.Authority.Issue(pki.Identity{Name: fmt.Sprint("readiness-probe", wire.GroupSuffix, group), Role: pki.RoleGateway})
-		if err != nil {
-			return err
-		}
-		c.probes = append(c.probes, probe)
 	}
 	if c.Groups, err = admin.OpenGroups(c.Config); err != nil {
 		return err

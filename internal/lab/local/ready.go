@@ -72,8 +72,12 @@ func (c *Cluster) groupReady(ctx context.Context, group *admin.Client) error {
 			return fmt.Errorf("replica %d is back, and still excused", r.Index)
 		}
 	}
+	probe, err := c.Authority.Issue(pki.Identity{Name: fmt.Sprint("readiness-probe", wire.GroupSuffix, group.Group.Index), Role: pki.RoleGateway})
+	if err != nil {
+		return err
+	}
 	return Each(c.Gateways(), func(addr string) error {
-		if err := greeted(ctx, addr, c.probes[group.Group.Index]); err != nil {
+		if err := greeted(ctx, addr, probe); err != nil {
 			return fmt.Errorf("the edge at %s: %w", addr, err)
 		}
 		return nil
