@@ -12,9 +12,19 @@ import (
 )
 
 func TestAnOldReplicaHoldsTheFormatOfEveryGroup(t *testing.T) {
-	today, release := localtest.Binary(t), buildRelease(t, releases.Format7)
-	c := release.startAs(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
-	old := c.Group(1)[2]
+	release := buildRelease(t, releases.Format7)
+	t.Run("made as two", func(t *testing.T) {
+		release.startAs(t, local.Options{Groups: 2, Replicas: 3, Edges: 1}).expectOneReplicaToHoldTheFormat()
+	})
+	t.Run("split in two", func(t *testing.T) {
+		c := release.startAs(t, smallCluster)
+		release.reshape(c, "split 0")
+		c.expectOneReplicaToHoldTheFormat()
+	})
+}
+
+func (c *cluster) expectOneReplicaToHoldTheFormat() {
+	today, old := localtest.Binary(c.t), c.Group(1)[2]
 	restart := func(n *local.Node) {
 		c.must(n.Stop())
 		n.Command[0] = today

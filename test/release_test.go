@@ -1,6 +1,7 @@
 package test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -36,6 +37,17 @@ func (r release) run(c *cluster, args ...string) {
 	}
 }
 
+// reshape runs the release's split or resize, and waits until the new replicas serve.
+func (r release) reshape(c *cluster, line string) {
+	c.t.Helper()
+	r.run(c, argv(line)...)
+	made, err := c.Successors()
+	c.must(err, local.Each(made, (*local.Replica).Start))
+	r.run(c, argv("status --wait --timeout 50s")...)
+	_, err = c.FollowResizes(c.ctx())
+	c.must(err)
+}
+
 // start runs a cluster whose folder and nodes are all the release's. It gets its
 // free ports from one of today's.
 func (r release) start(t *testing.T) *cluster {
@@ -45,10 +57,11 @@ func (r release) start(t *testing.T) *cluster {
 // startAs is start for some numbers of groups, replicas and edges.
 func (r release) startAs(t *testing.T, shape local.Options) *cluster {
 	shape.Dir = t.TempDir()
+	budget := cmp.Or(shape.DiskBudget, 256*config.MiB)
 	donor := start(t, shape)
 	c := &cluster{&local.Cluster{Dir: filepath.Join(t.TempDir(), "cluster")}, t}
 	hosts := func(n int) string { return strings.Repeat(",127.0.0.1", n)[1:] }
-	args := []string{"init", "--replicas", hosts(shape.Replicas), "--edges", hosts(shape.Edges), "--disk-budget", "256MiB"}
+	args := []string{"init", "--replicas", hosts(shape.Replicas), "--edges", hosts(shape.Edges), "--disk-budget", fmt.Sprint(int64(budget/config.MiB), "MiB")}
 	if shape.Groups > 1 {
 		args = append(args, "--groups", fmt.Sprint(shape.Groups), "--group-size", fmt.Sprint(shape.Replicas))
 	}

@@ -55,14 +55,8 @@ func TestFoldersFromAReleasesResizeAndSplitStillWork(t *testing.T) {
 	release := buildRelease(t, releases.Format5)
 	c := release.startAs(t, smallCluster)
 	c.publish(c.client(movedName("early"), 1), "moved", "before")
-	for _, line := range []string{"split 0", "resize 5 --group 0"} {
-		release.run(c, argv(line)...)
-		made, err := c.Successors()
-		c.must(err, local.Each(made, (*local.Replica).Start))
-		release.run(c, argv("status --wait --timeout 50s")...)
-		_, err = c.FollowResizes(c.ctx())
-		c.must(err)
-	}
+	release.reshape(c, "split 0")
+	release.reshape(c, "resize 5 --group 0")
 	c.restartAsToday()
 	c.command(argv("status --wait --timeout 50s"))
 

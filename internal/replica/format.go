@@ -21,7 +21,7 @@ type FormatGate struct {
 	now             func() time.Duration
 	newest          wire.Format
 	index, replicas int
-	oneOfSeveral    bool
+	oneOfSeveral    bool // by its certificate, which a split does not change
 
 	peers [vsr.MaxReplicas]wire.Format // 0 while a peer is not connected
 	edges [wire.LatestFormat + 1]int   // links, by format
@@ -74,12 +74,20 @@ func (g *FormatGate) HearOfOthers(ready wire.Format) {
 // awaitsOthers reports whether another group may keep this one from a newer format. An edge
 // serves them all, so once any has switched, no edge can be rolled back.
 func (g *FormatGate) awaitsOthers() bool {
-	return g.oneOfSeveral && g.log.Format < g.newest && g.now() >= g.othersUntil
+	several := g.oneOfSeveral || g.log.splits.Map.Version() > 0
+	return several && g.log.Format < g.newest && g.now() >= g.othersUntil
+}
+
+// isReady reports whether every node that has or will have this group's log understands the newest format.
+// The primary cannot tell that of the replicas of a planned resize or split, so it waits until they have taken over.
+func (g *FormatGate) isReady() bool {
+	replicas, edgeLinks := g.laggards()
+	return len(replicas)+edgeLinks == 0 && g.log.lineups.Next.Number == 0
 }
 
 // readyFor returns a primary's wire.State.Ready.
 func (g *FormatGate) readyFor() wire.Format {
-	if replicas, edgeLinks := g.laggards(); g.log.Format >= g.newest || len(replicas)+edgeLinks > 0 {
+	if g.log.Format >= g.newest || !g.isReady() {
 		return 0
 	}
 	return g.newest
@@ -120,7 +128,7 @@ func (n *Node) raiseFormat() {
 	if t.format >= n.formats.newest {
 		return
 	}
-	if replicas, edgeLinks := n.formats.laggards(); len(replicas)+edgeLinks > 0 || n.formats.awaitsOthers() {
+	if !n.formats.isReady() || n.formats.awaitsOthers() {
 		t.heldBack = now
 	} else if now-t.heldBack >= n.config.SwitchAfter && n.vsr.CanPropose() {
 		t.format = n.formats.newest

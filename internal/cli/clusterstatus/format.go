@@ -35,6 +35,9 @@ func (s Report) describeFormat(r admin.Replica) string {
 	if len(awaited) > 0 {
 		conditions = append(conditions, "this version runs on "+strings.Join(awaited, ", "))
 	}
+	if s.Resizing+s.Splitting != "" {
+		conditions = append(conditions, "its resize or split has ended")
+	}
 	if r.AwaitsGroups {
 		conditions = append(conditions, "an edge finds the other groups ready")
 	}

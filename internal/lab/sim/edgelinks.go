@@ -78,11 +78,21 @@ func (e *edgeHost) ping() {
 	e.proc.after(pingEvery, e.ping)
 }
 
-// pingOn also tells the replica the edge's count of the clock.
+// pingOn also tells the replica the edge's count of the clock, and whether the other groups are ready for the latest format.
 func (e *edgeHost) pingOn(l *link, s *linkSet, replica int) {
 	u := e.core.Uplink
 	l.ping(s == e.linkSet && u.Unfit(e.proc.Now(), replica), min(u.Heard(), cmp.Or(s.lostAt[replica], math.MaxUint64)))
 	l.tellClock(u.AppendClock(e.proc.Now(), nil))
+	if e.family == nil || len(e.family.hosts) < 2 || u.Format() == 0 || u.Format() >= wire.LatestFormat {
+		return
+	}
+	ready := wire.LatestFormat
+	for _, other := range e.family.hosts {
+		if other != e {
+			ready = min(ready, other.core.Uplink.ReadyFor(e.proc.Now()))
+		}
+	}
+	l.up.put(l.server, 0, func() { l.node.Formats().HearOfOthers(ready) })
 }
 
 // testPath is not for the links that carry reads.

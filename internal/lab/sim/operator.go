@@ -135,15 +135,20 @@ func (m *machine) upgrade() {
 	m.w.bounce(m, func(m *machine) { m.format = wire.LatestFormat })
 }
 
-// checkFormat requires that no replica is left behind.
+// checkFormat requires that no replica of any group is left behind.
 func (o *oracle) checkFormat(e vsr.Entry, before wire.Format) {
 	if wire.Format(e.Format) <= before {
 		return
 	}
-	for _, m := range o.w.machines {
-		if m.format < wire.Format(e.Format) {
-			o.w.failf("op %d is in format %d, which replica %d does not understand", e.Op, e.Format, m.index)
+	for _, g := range o.w.cluster.groups {
+		for _, m := range g.machines {
+			if m.format < wire.Format(e.Format) {
+				o.w.failf("op %d is in format %d, which replica %d of group %d does not understand", e.Op, e.Format, m.index, g.index)
+			}
 		}
+	}
+	if before >= wire.OldestFormat && len(o.w.cluster.groups) > 1 {
+		o.w.count("format raised after a split", 1)
 	}
 	if len(o.records) > 0 && !o.w.healed {
 		o.w.count("format raised under faults", 1)

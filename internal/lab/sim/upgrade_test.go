@@ -38,6 +38,45 @@ func TestOneOldReplicaHoldsBackTheNewFormat(t *testing.T) {
 	})
 }
 
+func TestAnOldReplicaOfAChildHoldsBackItsParentsFormat(t *testing.T) {
+	t.Parallel()
+	p := splitPlan()
+	p.UpgradeBy = year
+	script(t, p, func(w *World, parent []*machine) {
+		s := w.startSplit(3)
+		old := s.machines[2]
+		old.format = wire.OldestFormat
+		w.until("the split was done", func() bool { return s.awaited() == "" })
+		each(parent, (*machine).upgradeNow)()
+		w.runFor(3 * time.Second)
+		w.expect(w.oracle.reference.Format() == wire.OldestFormat, "the parent kept to the old format")
+		old.crash(false)
+		old.format = wire.LatestFormat
+		old.start()
+		w.until("both groups had switched", func() bool { return min(old.node.Format(), parent[0].node.Format()) == wire.LatestFormat })
+	})
+}
+
+func TestTheFormatStaysWhileOldReplicasMayTakeOver(t *testing.T) {
+	t.Parallel()
+	p := calmPlan()
+	p.UpgradeBy = year
+	script(t, p, func(w *World, cast []*machine) {
+		next := w.startResize(3)
+		w.runFor(100 * ms) // in which they all start
+		for _, m := range next.machines {
+			m.crash(false)
+			m.format = wire.OldestFormat
+		}
+		w.until("the plan was logged", func() bool { return w.oracle.reference.Lineups().Next.Number != 0 })
+		each(cast, (*machine).upgradeNow)()
+		w.runFor(3 * time.Second)
+		w.expect(w.oracle.reference.Format() == wire.OldestFormat, "the group kept to the old format")
+		next.unwanted = true
+		w.until("the format was raised", func() bool { return w.oracle.reference.Format() == wire.LatestFormat })
+	})
+}
+
 // A salvage by version 0.4.0 logged a command that forgets every session and receipt. Today's salvage
 // logs another, but a log that has the old command must give the same state as it did.
 func TestASalvageOfFormat4ForgetsTheSurvivorsSessionsAndReceipts(t *testing.T) {

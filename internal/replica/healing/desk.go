@@ -40,6 +40,8 @@ type Answer struct {
 	Gains uint64 `json:"gains,omitempty"`
 	// Budget is its disk budget, or 0 if it takes the primary's.
 	Budget int64 `json:"budget,omitempty"`
+	// Newest is the highest format that its release reads. Release 0.7.0 leaves it out.
+	Newest wire.Format `json:"newest_format,omitempty"`
 }
 
 // A Folder is where a spare keeps its seat.
@@ -86,9 +88,9 @@ func (d *Desk) Answer(now time.Duration, c Call, folder Folder) (Answer, error) 
 		}
 	}
 	if held := folder.Holds(); held != nil || d.unfit != "" || c.Group < 0 || c.Group >= len(d.claims) {
-		return Answer{Holds: held, Unfit: d.unfit}, nil
+		return Answer{Holds: held, Unfit: d.unfit, Newest: wire.LatestFormat}, nil
 	}
-	return Answer{Yours: d.weigh(now, c)}, nil
+	return Answer{Yours: d.weigh(now, c), Newest: wire.LatestFormat}, nil
 }
 
 // weigh notes a group's claim or its end, and reports whether that claim wins. The least margin does, and then the first group.

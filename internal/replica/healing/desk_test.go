@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/wire"
+
 	"corvale.example/harrowgate/internal/replica/directory"
 )
 
@@ -55,7 +57,7 @@ func TestASpareThatHasFailedTakesNoSeatForAWhile(t *testing.T) {
 	var d Desk
 	f, offer := &folder{}, Call{Offer: &Seat{Key: Key{Since: 1}}}
 	d.Fail(time.Second, "full")
-	if a, _ := d.Answer(9*time.Minute, offer, f); a != (Answer{Unfit: "full"}) {
+	if a, _ := d.Answer(9*time.Minute, offer, f); a != (Answer{Unfit: "full", Newest: wire.LatestFormat}) {
 		t.Errorf("it answers %+v", a)
 	}
 	if a, _ := d.Answer(11*time.Minute, offer, f); a.Holds == nil || a.Unfit != "" {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/directory"
 )
 
@@ -57,7 +58,8 @@ type Healer struct {
 	contacts map[string]*contact // by spare; nil unless it leads
 	fresh    []freshness         // by replica
 	tickedAt time.Duration
-	bytes    int64 // View.Bytes at that time
+	bytes    int64       // View.Bytes at that time
+	format   wire.Format // likewise
 	status   Status
 	counts   Counts
 }
@@ -133,7 +135,7 @@ func (h *Healer) Tick(now time.Duration) []Dispatch {
 	}
 	v := h.log.View()
 	h.watchMembers(now, &v)
-	h.tickedAt, h.bytes = now, v.Bytes
+	h.tickedAt, h.bytes, h.format = now, v.Bytes, v.Format
 	h.status.Rebuild, h.status.Waits = nil, nil
 	if !v.Leads {
 		h.contacts = nil
@@ -430,6 +432,9 @@ func (h *Healer) Hear(now time.Duration, spare string, a Answer, failure error) 
 	}
 	if c.answer, c.heardAt = &a, now; a.Gains != c.gains || a.Holds == nil || a.Holds.Group != h.config.Group {
 		c.gains, c.gainedAt = a.Gains, now
+	}
+	if max(a.Newest, wire.OldestFormat) < h.format {
+		a.Unfit = fmt.Sprintf("its release cannot read the log's format %d, so upgrade it", h.format)
 	}
 	if a.Budget != 0 && a.Budget < h.bytes {
 		a.Unfit = cmp.Or(a.Unfit, "its disk budget is below the size of the group's data")

@@ -31,7 +31,7 @@ func (l NodeLog) Directory() directory.Directory {
 func (l NodeLog) View() View {
 	status := l.Node.Status()
 	v := View{Self: l.Index, Leads: status.IsPrimary && l.Node.Format().Has(rule.Spares), Date: l.Node.Date(), Changing: l.Node.Lineups().Next.Number != 0}
-	v.Governed, v.Bytes = status.Primary >= 0, min(status.DiskUsed, l.Budget)
+	v.Governed, v.Bytes, v.Format = status.Primary >= 0, min(status.DiskUsed, l.Budget), l.Node.Format()
 	for i, peer := range status.Peers {
 		m := l.Locate(i)
 		m.Present = i == l.Index || peer.Live && peer.Member && !peer.Stalled && !status.Excused.Has(i)

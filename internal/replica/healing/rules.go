@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // A View is a group as one of its replicas sees it now.
@@ -20,6 +22,7 @@ type View struct {
 	Bytes int64
 	// Changing says that an operator is resizing or splitting the group.
 	Changing bool
+	Format   wire.Format // of the log
 }
 
 // A Member is one of the group's replicas.
