@@ -93,7 +93,11 @@ the disk, new writes wait. The two limits count before it.
 With --archive, old records that are unread or kept leave the replicas' disks, and
 readers get them from the store that "backup --follow" fills. It then has their only
 copy. Every replica must be able to read it: by the same path, or with S3 keys in its
-environment. "--archive none" moves no more there.`,
+environment. "--archive none" moves no more there.
+
+--max-size counts archived records too, and drops them first. So a size that would drop
+some at once is refused, and so is an archive beside a size that is within the disk
+budget. --discard accepts that loss.`,
 		Example: `  harrowgate retention --dir grid
   harrowgate retention --dir grid --max-age 7d --max-size 300GiB
   harrowgate retention --dir grid --archive 's3://backups/grid?endpoint=https://s3.example' --store-survives-a-site
@@ -107,6 +111,7 @@ environment. "--archive none" moves no more there.`,
 	cmd.Flags().Var(&least, "keep-at-least", "keep records this long even after they have been read; 0 for no such time")
 	archive := cmd.Flags().String("archive", "", "the `URL` of the following backup to which old records may move, or none")
 	survives := cmd.Flags().Bool("store-survives-a-site", false, "with --archive, your word that its store outlives the loss of any one site")
+	discard := cmd.Flags().Bool("discard", false, "accept a size that drops archived records at once, or leaves the archive no room")
 	cmd.Flags().Lookup("keep-at-least").DefValue = "0"
 	cmd.Flags().Lookup("max-age").DefValue, cmd.Flags().Lookup("max-size").DefValue = "0", "0"
 	return cli.OnCluster(cmd, func(ctx context.Context, op *cli.Operator, _ []string) error {
@@ -125,6 +130,16 @@ environment. "--archive none" moves no more there.`,
 		} else if *survives {
 			return errors.New("--store-survives-a-site needs --archive")
 		}
+		if change.MaxBytes != nil || change.Archive != nil {
+			losses, err := archiveLosses(ctx, op, change, *discard)
+			if err != nil {
+				return err
+			} else if losses != "" && !*discard {
+				return fmt.Errorf("nothing was changed: %s. Give a size that the store should hold, or 0 for no limit, or accept the loss with --discard", losses)
+			} else if losses != "" {
+				fmt.Fprintf(cmd.ErrOrStderr(), "harrowgate: %s.\n", losses)
+			}
+		}
 		all, err := configure(ctx, op, change)
 		if err != nil {
 			return err
@@ -140,6 +155,30 @@ environment. "--archive none" moves no more there.`,
 			}
 		}))
 	})
+}
+
+// archiveLosses says what a change of retention would cost each group's archive, or returns "". It waits for a
+// group without a primary only if the cluster has an archive, and the operator has not accepted the loss.
+func archiveLosses(ctx context.Context, op *cli.Operator, change admin.Configure, accepted bool) (string, error) {
+	first, err := op.Groups[0].Primary(ctx)
+	if err != nil {
+		return "", err
+	}
+	losses, err := admin.AskGroups(op.Groups, func(group *admin.Client) (string, error) {
+		if (accepted || first.Archive == nil) && group != op.Groups[0] && group.Glance(ctx).Primary == nil {
+			return "", nil
+		}
+		primary, err := group.Primary(ctx)
+		if err != nil {
+			return "", err
+		}
+		why, err := group.ArchiveLoss(ctx, primary, change)
+		if why != "" && op.SeveralGroups() {
+			why = fmt.Sprintf("in group %d, %s", group.Group.Index, why)
+		}
+		return why, err
+	})
+	return strings.Join(slices.DeleteFunc(losses, func(why string) bool { return why == "" }), "; "), err
 }
 
 // A sizeWithUnit refuses a bare number, since "300" taken for bytes would drop the whole log.

@@ -230,6 +230,13 @@ groups:
         annotations:
           summary: An object with the only copy of unread records is missing or damaged. harrowgate status names it.
           runbook: Archive stalled or damaged
+      - alert: HarrowgateArchiveHasNoRoom
+        expr: min by (group) (harrowgate_archive_without_room) == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: The size limit counts archived records too, and is within the disk budget. A stopped reader loses records that the archive was to keep, so raise retention --max-size.
+          runbook: Archive stalled or damaged
       - alert: HarrowgateArchiveUnreadable
         expr: harrowgate_archive_unreadable == 1
         for: 10m

@@ -249,3 +249,10 @@ tests:
       - expr: count by (instance) (ALERTS{alertname="HarrowgateDiskFilling", alertstate="firing"})
         eval_time: 10m
         exp_samples: [{labels: '{instance="r1"}', value: 1}]
+  - name: the size limit leaves the archive no room, and is then raised
+    interval: 1m
+    input_series:
+      - {series: 'harrowgate_archive_without_room{instance="r0"}', values: 1x15 0x15}
+    promql_expr_test:
+      - {expr: &starved 'count(ALERTS{alertname="HarrowgateArchiveHasNoRoom", alertstate="firing"})', eval_time: 12m, exp_samples: [{labels: '{}', value: 1}]}
+      - {expr: *starved, eval_time: 20m, exp_samples: []}

@@ -144,6 +144,7 @@ type ArchiveStatus struct {
 	// Proving is why this replica could not read the next volume, or why this primary rejected the last.
 	Proving  error
 	Rejected uint64 // volumes, since it started
+	Retained int64  // bytes of log above the floor
 	// The rest is set at the primary: see admin.Archive.
 	Waiting, Lasts time.Duration
 	Offered        bool
@@ -154,6 +155,7 @@ type ArchiveStatus struct {
 func (n *Node) Archive() ArchiveStatus {
 	a := n.archivist
 	s := ArchiveStatus{Archiving: n.applied.archive, Stats: a.cache.Stats(), Proving: cmp.Or(a.prover.Trouble(), a.why), Rejected: a.rejected}
+	s.Retained = n.applied.keeping.Behind(0)
 	if n.term == nil || a.waited == 0 {
 		return s
 	}

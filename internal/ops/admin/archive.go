@@ -26,6 +26,8 @@ type Archive struct {
 	Volumes    int      `json:"volumes"`          // that are proved
 	Bytes      int64    `json:"bytes"`            // of log in those
 	LocalFloor uint64   `json:"local_floor"`      // the records at or below this commit number may be only there
+	// RetainedBytes is all the log that the size limit counts, here and on the disk.
+	RetainedBytes int64 `json:"retained_bytes"`
 
 	// Trouble is why this replica's last request to the store failed, and Damage names an object that it found missing or damaged.
 	Trouble string `json:"trouble,omitempty"`
@@ -62,6 +64,9 @@ func (s Status) ArchiveWarnings() (warnings []string) {
 	a := s.Archive
 	if a == nil {
 		return nil
+	}
+	if s.IsPrimary && s.Retention.starvesArchive(s.Log.Budget) {
+		warnings = append(warnings, describeStarving(s.Retention.MaxBytes, s.Log.Budget)+`, and unread records are dropped; raise it with "harrowgate retention --max-size"`)
 	}
 	if a.Damage != "" {
 		warnings = append(warnings, fmt.Sprintf("replica %d cannot serve some archived records until an object is put back: %q", s.Index, a.Damage))
@@ -111,6 +116,7 @@ func (s Status) archiveMetrics() []telemetry.Metric {
 	}
 	return []telemetry.Metric{
 		telemetry.Flag("archive_on", "Whether old unread records may move to an archive.", s.Retention.Archive != ""),
+		telemetry.Flag("archive_without_room", "Whether the size limit, which counts archived records too, is within the disk budget.", s.Retention.starvesArchive(s.Log.Budget)),
 		telemetry.Gauge("archive_bytes", "Log of which the archive has the only copy.", a.Bytes),
 		telemetry.Gauge("archive_waiting_seconds", "For how long the primary has wanted to move log to the archive, and moved none.", float64(a.WaitingMS)/1000),
 		telemetry.Gauge("archive_disk_lasts_seconds", "While it waits, how long its disk will take writes.", float64(a.LastsMS)/1000),

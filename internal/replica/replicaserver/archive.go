@@ -139,7 +139,7 @@ func (b backend) describeArchive(s *admin.Status) {
 	}
 	s.Retention.Archive = own.Store
 	s.Archive = &admin.Archive{
-		Stores: own.Stores(), Volumes: len(own.Proved()), LocalFloor: uint64(own.Local()),
+		Stores: own.Stores(), Volumes: len(own.Proved()), LocalFloor: uint64(own.Local()), RetainedBytes: own.Retained,
 		WaitingMS: own.Waiting.Milliseconds(), LastsMS: own.Lasts.Milliseconds(), Offered: own.Offered, Doubters: own.Doubters,
 		Trouble: textOf(own.Trouble), Damage: textOf(own.Damage), Proving: textOf(own.Proving),
 		Requests: own.Requests, FetchedBytes: own.Bytes, Failures: own.Failures, Rejected: own.Rejected,
