@@ -26,3 +26,18 @@ On real processes, with budgets of 64 MiB, 40 offline gateways each had a comman
 - The keeper reads the log from each spared record on, a few mebibytes at a time. The sweep lets it jump between them.
 
 A consumer's unread copy of a command is not spared. Otherwise a stopped auditor would make every delivered command count against the room.
+
+## Giving up the largest holders first
+
+Giving up everything let one large holder [cost every meter its commands](bugs/a-control-rooms-backlog-cost-a-meter-its-command.md). Only the last of these options was built.
+
+| option | verdict |
+|---|---|
+| Spare only the prefixes for commands | A cluster of one group has no such list, and a bridge that follows `commands/` or one large download would still cost all the others. |
+| Give up the largest topics | The reports lie in as many topics as there are meters, each no larger than a command's. |
+| Count each holder's unread bytes in the state | Every write would have to find the holders of its topic, to serve a rare event. |
+| Sample the held records, and log the holders to give up | Chosen. It costs nothing until the records do not fit, and replicas need not agree on the sample. |
+
+A holder is a prefix or MQTT filter, called an *interest* in the code, since giving up one gateway frees nothing while another follows the same prefix. The primary reads about 8 KiB at 16 places of the held log, and from 16 parcels. It gives up interests in order of their estimated size, until the rest fits. A record stays while any other interest has yet to read it.
+
+A second round waits for the sweep to pass over every topic. Otherwise, with millions of topics, it would find the log still held, see only the small holders, and give those up. That wait is in the state, so a new primary keeps to it. After three rounds without the log moving on, everything is given up as before: the limit must keep writes going whatever holds the log.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -127,6 +128,52 @@ func TestCommandsThatDoNotFitAreGivenUpAndLaterOnesSpared(t *testing.T) {
 	r.pass(2 * sparingPatience)
 	r.expectWithinLimit()
 	expect(t, "a later command is retained", r.retains("commands/7", later), true)
+}
+
+func TestTheLargestInterestsAreGivenUpAndNoOthers(t *testing.T) {
+	for name, large := range map[string][]string{
+		"a control room": {"reports/"}, "a bridge that also follows the commands": {""}, "several": {"reports/1", "reports/2", "reports/3"},
+	} {
+		for _, positioned := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", with positions: ", positioned), func(t *testing.T) {
+				r := newSparingRig(t, positioned)
+				for i, prefix := range large {
+					room := follower{name: fmt.Sprint("room-", i), prefix: prefix, gateway: true}
+					if r.issue(room); positioned {
+						expect(t, "the room opens", room.do(r.link, wire.PositionOpen, 0), wire.OK)
+					}
+				}
+				r.limit(broker.Limits{MaxBytes: sparingLimit})
+				var commands []wire.Commit
+				for range 3 {
+					commands = append(commands, r.store("commands/7", 3000))
+					for i := range 3 * sparingLimit / 8000 {
+						r.store(fmt.Sprint("reports/", 1+i%3, "/", i), 8000) // no topic has much
+					}
+					r.restartAll()
+					r.pass(settleTime)
+					r.link = r.connect(r.primary())
+					r.pass(3 * sparingPatience)
+					r.expectWithinLimit()
+				}
+				expect(t, "the commands are retained", r.retains("commands/7", commands[0]), true)
+			})
+		}
+	}
+}
+
+func TestTooManyLargeInterestsDoNotDefeatTheLimit(t *testing.T) {
+	r := newSparingRig(t, false)
+	const meters = 2 * selectiveRounds * interestsPerRound
+	for i := range meters {
+		r.issue(follower{name: fmt.Sprint("m", i), prefix: fmt.Sprint("firmware/", i, "/"), gateway: true})
+	}
+	for i := range meters {
+		r.store(fmt.Sprint("firmware/", i, "/"), 6000)
+	}
+	r.limit(broker.Limits{MaxBytes: sparingLimit})
+	r.pass((selectiveRounds + 3) * sparingPatience)
+	r.expectWithinLimit()
 }
 
 func TestAnAgeLimitTakesASparedCommand(t *testing.T) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"sort"
 
@@ -55,11 +56,11 @@ func (o *oracle) learnPositions(e vsr.Entry, records int) {
 	}
 	unread, awaited := o.unread[:0], o.awaitedPrefix()
 	for _, wr := range o.unread {
-		covered, passed, owed := false, true, awaits(awaited, wr)
+		covered, passed, owed := false, true, awaits(awaited, wr) && o.sparesFor(string(awaited), "", wr)
 		for _, c := range positions {
 			if countsFor(&c, wr) {
 				covered, passed = true, passed && c.Position >= wr.commit
-				owed = owed || c.Gateway && c.Position < wr.commit
+				owed = owed || c.Gateway && c.Position < wr.commit && o.sparesFor(c.Prefix, c.Filter, wr)
 			}
 		}
 		wr.overLimit = wr.overLimit || o.overLimit(e, &limits, wr)
@@ -86,7 +87,12 @@ func (o *oracle) learnPositions(e vsr.Entry, records int) {
 // spares reports whether the limits must leave a record that a gateway has yet to read.
 func (o *oracle) spares(e vsr.Entry, limits *broker.Limits, wr *write) bool {
 	byAge := broker.Limits{MaxAge: limits.MaxAge}
-	return wire.Format(e.Format).Has(rule.SizeLimitSparesCommands) && !o.overLimit(e, &byAge, wr) && wr.commit > o.reference.Keeping().Unspared
+	return wire.Format(e.Format).Has(rule.SizeLimitSparesCommands) && !o.overLimit(e, &byAge, wr)
+}
+
+// sparesFor reports whether no command has given up a record for the gateways with a prefix or filter.
+func (o *oracle) sparesFor(prefix, filter string, wr *write) bool {
+	return wr.commit > o.reference.UnsparedFor(broker.Interest{Text: cmp.Or(filter, prefix), IsFilter: filter != ""})
 }
 
 // between returns the records of a prefix above one commit number and through another.

@@ -246,4 +246,8 @@ const (
 	// Upgrades.
 
 	StopFromFormat6 Rule = 8 // a log that comes straight from format 6 has stopped for that, and overlooks the clock's jump
+
+	// The size limit.
+
+	LargestInterestsGoFirst Rule = 8 // when spared records do not fit, those of the prefixes and filters that hold the most are given up, and not all
 )

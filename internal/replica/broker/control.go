@@ -161,6 +161,8 @@ func (b *Broker) control() error {
 	case cmd.Kind == kindStopSparing && b.entry.Format.Has(rule.SizeLimitSparesCommands) && c.Len() == 0:
 		b.topicLog.StopSparing()
 		return nil
+	case cmd.Kind == kindStopSparing && b.entry.Format.Has(rule.LargestInterestsGoFirst):
+		return b.giveUp(cmd.Body)
 	case (cmd.Kind == kindSkipped || cmd.Kind == kindMargin) && b.entry.Format.Has(rule.CountedClockJumps) && c.Len() == 8:
 		b.setTiming(cmd.Kind, c.U64())
 		return nil

@@ -23,10 +23,42 @@ func AppendKeep(dst []byte, s *logread.Remains) []byte {
 	return (&wire.Command{Kind: kindKeep, Body: body}).Append(dst)
 }
 
-const kindStopSparing = wire.KindBroker + 100 // from format 7 on; empty
+// The command that stops sparing is from format 7 on, where it is empty. From format 8 on it may list interests.
+//
+//	| (is a filter 1 | length 1 | text) for each interest |
+const kindStopSparing = wire.KindBroker + 100
 
-// AppendStopSparing appends the command that lets the size limit take gateways' unread records too, of those that precede it.
-func AppendStopSparing(dst []byte) []byte { return (&wire.Command{Kind: kindStopSparing}).Append(dst) }
+// AppendStopSparing appends the command that lets the size limit take gateways' unread records too, of those
+// that precede it. With interests, it takes only the records that are spared for no other.
+func AppendStopSparing(dst []byte, interests ...Interest) []byte {
+	var body []byte
+	for _, interest := range interests {
+		body = wire.AppendText(append(body, wire.Flag(interest.IsFilter, 1)), interest.Text)
+	}
+	return (&wire.Command{Kind: kindStopSparing, Body: body}).Append(dst)
+}
+
+func (b *Broker) giveUp(body []byte) error {
+	var interests []Interest
+	c := wire.NewCursor(body)
+	for c.Len() > 0 {
+		interests = append(interests, Interest{IsFilter: c.U8() != 0, Text: string(c.Text())})
+	}
+	if err := c.Finish("a list of interests"); err != nil {
+		b.entry.Malformed++
+		return err
+	}
+	b.topicLog.GiveUp(interests)
+	return nil
+}
+
+// LargestInterests is topiclog.State.LargestInterests.
+func (b *Broker) LargestInterests(samples []SparedSample, room int64, most int) []Interest {
+	return b.topicLog.LargestInterests(samples, room, most)
+}
+
+// UnsparedFor is topiclog.State.UnsparedFor.
+func (b *Broker) UnsparedFor(interest Interest) wire.Commit { return b.topicLog.UnsparedFor(interest) }
 
 // Parcel implements logread.Decoder.
 func (d *Decoder) Parcel(e *vsr.Entry, at wire.Commit) (records []byte, found bool) {

@@ -32,6 +32,7 @@ var sections = []section{
 	sectionOf(tagsOf, tags.Section),
 	sectionOf(topicLogOf, topiclog.ReleaseSection),
 	sectionOf(topicLogOf, topiclog.SparingSection),
+	sectionOf(topicLogOf, topiclog.GivenUpSection),
 	sectionOf(datesOf, dates.ErasSection),
 	sectionOf(lineageOf, lineage.SkipsSection),
 	sectionOf(topicLogOf, topiclog.FollowsSection),

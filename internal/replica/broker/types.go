@@ -55,6 +55,7 @@ type (
 	Consumer      = topiclog.Consumer
 	ConsumerPage  = topiclog.ConsumerPage
 	Follower      = topiclog.Follower
+	Interest      = topiclog.Interest
 	Keeping       = topiclog.Keeping
 	Lag           = topiclog.Lag
 	MadeName      = topiclog.MadeName
@@ -63,6 +64,7 @@ type (
 	RegisterMark  = topiclog.RegisterMark
 	Remaining     = topiclog.Remaining
 	RestoreReview = topiclog.RestoreReview
+	SparedSample  = topiclog.SparedSample
 	Topic         = topiclog.Topic
 	Use           = topiclog.Use
 )

@@ -243,11 +243,17 @@ func (c *consumer) countsForAll(prefix string) bool {
 // holding returns a followed prefix of a topic if one of its gateways has no position over that topic, or else nil.
 func (s *follows) holding(topic []byte, format wire.Format) []byte {
 	for prefix := range s.lengths.prefixes(topic) {
-		if w := s.waiting[prefix]; w != nil && !w.allRead(topic, format) || s.loneOn(prefix) != 0 {
+		if s.holds(prefix, topic, format) {
 			return topic[:len(prefix)]
 		}
 	}
 	return nil
+}
+
+// holds reports whether a gateway that follows this prefix of a topic has no position over that topic.
+func (s *follows) holds(prefix string, topic []byte, format wire.Format) bool {
+	w := s.waiting[prefix]
+	return w != nil && !w.allRead(topic, format) || s.loneOn(prefix) != 0
 }
 
 // followed returns a prefix that a gateway follows and that takes in the given one, or nil.

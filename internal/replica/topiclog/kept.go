@@ -101,6 +101,8 @@ type Keeping struct {
 	Releases uint64
 	// Spared says how far the size limit has gone. What remains above Unspared and through there is for gateways.
 	Unspared, Spared wire.Commit
+	// GivingUp says that the sweep has yet to release all that a command has given up.
+	GivingUp bool
 
 	log   retention
 	bytes uint64
@@ -115,7 +117,7 @@ func (st *State) Keeping() Keeping {
 	}
 	return Keeping{
 		Through: k.through, Swept: st.release.ledger.swept, Parcels: k.parcels, Bytes: k.bytes, Oldest: k.oldest, Releases: k.releases,
-		Unspared: st.release.sparing.from, Spared: st.release.sparing.done,
+		Unspared: st.release.sparing.from, Spared: st.release.sparing.done, GivingUp: st.release.givenUp.passes > 0,
 		log: st.retention, bytes: st.entry.Bytes, time: st.entry.Time,
 	}
 }

@@ -32,6 +32,7 @@ type release struct {
 	kept   kept
 
 	sparing sparing
+	givenUp givenUp
 	listing listing
 }
 
@@ -79,6 +80,7 @@ func (st *State) releaseTopics(n, mostNew int) {
 		s.done, s.visited = s.current, 0
 		r.ledger.passed(r.bound.commit)
 		r.sparing.done = r.cut.commit
+		r.givenUp.passed(r.cut.commit)
 		if r.listing.done = r.listing.current; r.listing.done > st.Floor() {
 			st.release.showGaps()
 		}

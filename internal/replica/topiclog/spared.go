@@ -1,6 +1,8 @@
 package topiclog
 
 import (
+	"iter"
+
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -8,7 +10,7 @@ import (
 )
 
 // From format 7 on the size limit spares the records that a gateway has yet to read. They then hold the log, so
-// the primary keeps them. Only it can tell whether they fit, and it logs a command if they do not.
+// the primary keeps them. Only it can tell whether they fit, and it logs a command if they do not: see givenup.go.
 
 // sparing says which part of the cut leaves such records.
 type sparing struct {
@@ -41,29 +43,43 @@ func (st *State) cutOf(topic []byte, first wire.Commit) wire.Commit {
 	if r.cut.commit < first || r.cut.commit == r.cutForAll() {
 		return r.cut.commit
 	}
-	if st.follows.holding(topic, st.entry.Format) != nil {
-		return r.cutForAll()
+	through := r.cut.commit
+	for interest, read := range st.interestsIn(topic, through) {
+		if through = min(through, max(read, st.UnsparedFor(interest))); through == r.cutForAll() {
+			break
+		}
 	}
-	return max(r.cutForAll(), st.consumers.readByGateways(topic, r.cut.commit))
+	return through
 }
 
-// readByGateways returns the lowest position that a gateway has over a topic, or most if that is lower.
-func (c *consumers) readByGateways(topic []byte, most wire.Commit) wire.Commit {
-	for prefix := range c.lengths.prefixes(topic) {
-		most = c.slowestGateway(c.unfilteredOn(prefix), 0, most)
-	}
-	if len(c.filtered.heaps) > 0 {
-		var stem [maxStem]byte
-		c.filtered.visit(stem[:0], topic, func(order []flat.Ref) {
-			if c.at(order[0]).scope().Covers(topic) {
-				most = c.slowestGateway(order, 0, most)
+// interestsIn yields each interest in a topic, with the lowest position that one of its gateways has, or most if that is lower.
+// A gateway that has no position yet counts as 0. An interest may come twice, and its text may share the topic's memory.
+func (st *State) interestsIn(topic []byte, most wire.Commit) iter.Seq2[Interest, wire.Commit] {
+	return func(yield func(Interest, wire.Commit) bool) {
+		for prefix := range st.follows.lengths.prefixes(topic) {
+			if st.follows.holds(prefix, topic, st.entry.Format) && !yield(Interest{Text: prefix}, 0) {
+				return
 			}
-		})
+		}
+		c, more := &st.consumers, true
+		for prefix := range c.lengths.prefixes(topic) {
+			if !yield(Interest{Text: prefix}, c.slowestGateway(c.unfilteredOn(prefix), 0, most)) {
+				return
+			}
+		}
+		if len(c.filtered.heaps) > 0 {
+			var stem [maxStem]byte
+			c.filtered.visit(stem[:0], topic, func(order []flat.Ref) {
+				if scope := c.at(order[0]).scope(); more && scope.Covers(topic) {
+					more = yield(Interest{scope.filter, true}, c.slowestGateway(order, 0, most))
+				}
+			})
+		}
 	}
-	return most
 }
 
-// slowestGateway is the same for the part of a heap beneath a place. It looks only at the consumers that are slower.
+// slowestGateway returns the lowest position that a gateway has in the part of a heap beneath a place, or most if that is lower.
+// It looks only at the consumers that are slower.
 func (c *consumers) slowestGateway(heap []flat.Ref, place int, most wire.Commit) wire.Commit {
 	if place >= len(heap) {
 		return most

@@ -184,11 +184,19 @@ var bugs = append(clockBugs, []bug{
 	},
 	{
 		"the format is raised before every replica understands it", "internal/replica/format.go",
-		"len(replicas)+edgeLinks > 0 || n.formats.awaitsOthers()", "len(replicas)+edgeLinks > 1 || n.formats.awaitsOthers()",
+		"len(replicas)+edgeLinks == 0 &&", "len(replicas)+edgeLinks <= 1 &&",
 	},
 	{
 		"a group with an old replica says that it is ready for the new format", "internal/replica/format.go",
-		"len(replicas)+edgeLinks > 0 {", "len(replicas)+edgeLinks > 1 {",
+		"g.log.Format >= g.newest || !g.isReady() {", "g.log.Format >= g.newest {",
+	},
+	{
+		"a group that was split raises its format without its child", "internal/replica/format.go",
+		"g.log.splits.Map.Version() > 0", "g.log.splits.Map.Version() < 0",
+	},
+	{
+		"the format is raised while a resize or split is planned", "internal/replica/format.go",
+		" && g.log.lineups.Next.Number == 0", "",
 	},
 	{
 		"a write that its edge took before a revocation runs after it", "internal/replica/revocations/revocations.go",
@@ -201,6 +209,10 @@ var bugs = append(clockBugs, []bug{
 	{
 		"an age limit releases younger records", "internal/replica/topiclog/release.go",
 		"raise(&aged, list, sort.Search(len(list), func(i int) bool { return st.entry.Time-list[i].time < limits.MaxAge }))", "raise(&aged, list, sort.Search(len(list), func(i int) bool { return st.entry.Time-list[i].time < limits.MaxAge/2 }))",
+	},
+	{
+		"a checkpoint forgets which interests are given up", "internal/replica/topiclog/givenup.go",
+		"st.release.givenUp = g", "_ = g",
 	},
 	{
 		"a size limit takes a gateway's unread record that would fit among the kept", "internal/replica/topiclog/spared.go",

@@ -2,6 +2,11 @@ package main
 
 // unitBugs gives the test for each bug that the simulator is not relied on to catch.
 var unitBugs = map[bug][]string{
+	{"size limit: the smallest interests go first", "internal/replica/topiclog/givenup.go", "cmp.Compare(size[b], size[a])", "cmp.Compare(size[a], size[b])"}: unitTest(
+		"replica", "TestTheLargestInterestsAreGivenUp"),
+	{"size limit: interests are given up one by one for ever", "internal/replica/sparer.go", "t.sparer.rounds < selectiveRounds && ", ""}: unitTest(
+		"replica", "TestTooManyLargeInterests"),
+
 	{"in place: the quick way takes a queued protection", "session/oneoff.go", "m.protection == queued || ", ""}:                                          quickWayTest,
 	{"in place: the quick way leaves pieces of replies", "session/oneoff.go", "m.hasPieces() || ", ""}:                                                    quickWayTest,
 	{"in place: the quick way strands no session", "session/oneoff.go", "m.replies > 0 && writerOf(last) != writer", "false && writerOf(last) != writer"}: quickWayTest,
