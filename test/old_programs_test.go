@@ -32,8 +32,9 @@ func TestNodesThatAreTooOldAreRefusedByName(t *testing.T) {
 	}
 }
 
+// The signer of 0.6.0 sends the same as that of 0.7.0, so only an older one can be recognised.
 func TestASignerThatIsTooOldIsToldSo(t *testing.T) {
-	release := buildRelease(t, releases.Format6)
+	release := buildRelease(t, releases.Format5)
 	c := release.startAs(t, smallCluster)
 	c.upgradeWithAStop()
 	said, err := os.Create(filepath.Join(t.TempDir(), "signer.log"))
@@ -54,7 +55,7 @@ func (c *cluster) awaitText(file, want string) {
 }
 
 func TestAStandbyOrPromoteThatIsTooOldIsRefusedAndLosesNothing(t *testing.T) {
-	release, promote := buildRelease(t, releases.Format6), argv("promote --rehearsal")
+	release, promote := buildRelease(t, releases.Format5), argv("promote --rehearsal")
 	east, to, out := release.startAs(t, smallCluster), t.TempDir(), filepath.Join(t.TempDir(), "west")
 	stored, copied := east.store("east", 3), instant()
 	release.run(east, "backup", "--to", to, "--timeout", "50s")

@@ -131,12 +131,12 @@ budget. --discard accepts that loss.`,
 			return errors.New("--store-survives-a-site needs --archive")
 		}
 		if change.MaxBytes != nil || change.Archive != nil {
-			losses, err := archiveLosses(ctx, op, change, *discard)
-			if err != nil {
+			switch losses, err := archiveLosses(ctx, op, change, *discard); {
+			case err != nil:
 				return err
-			} else if losses != "" && !*discard {
+			case losses != "" && !*discard:
 				return fmt.Errorf("nothing was changed: %s. Give a size that the store should hold, or 0 for no limit, or accept the loss with --discard", losses)
-			} else if losses != "" {
+			case losses != "":
 				fmt.Fprintf(cmd.ErrOrStderr(), "harrowgate: %s.\n", losses)
 			}
 		}
