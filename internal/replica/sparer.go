@@ -26,7 +26,9 @@ type sparer struct {
 	watching   bool
 	neededFrom wire.Commit // the highest so far
 	leastKept  int64       // since that was reached
-	deadline   time.Duration
+	// waited is the time since the last gain. At most keepPause counts from one look to the next, and there is no look while the
+	// keeper has a step under way. So a pause of the process, or a stall of commits, is not taken for records that do not fit.
+	waited, looked time.Duration
 
 	rounds   int         // since the keeper last got past a round's stretch
 	stretch  wire.Commit // the end of the records that held the log in the last round
@@ -41,14 +43,15 @@ func overdue(k *broker.Keeping, limit int64) wire.Commit {
 	return k.Spared
 }
 
-// givesUp is called at each tick. kept is the bytes of kept records that are not known to be released.
+// givesUp is called at each tick at which the keeper has no step under way. kept is the bytes of kept records that are not known to be released.
 func (s *sparer) givesUp(now time.Duration, k *broker.Keeping, kept, limit int64) bool {
+	s.waited, s.looked = s.waited+min(now-s.looked, keepPause), now
 	switch {
 	case overdue(k, limit) == 0:
 		s.watching = false
 	case !s.watching || k.NeededFrom() > s.neededFrom && kept <= limit/sparedShare || kept < s.leastKept:
-		s.watching, s.neededFrom, s.leastKept, s.deadline = true, k.NeededFrom(), kept, now+sparingPatience
-	case now >= s.deadline:
+		s.watching, s.neededFrom, s.leastKept, s.waited = true, k.NeededFrom(), kept, 0
+	case s.waited >= sparingPatience:
 		s.watching = false
 		return true
 	}
@@ -69,7 +72,7 @@ func (n *Node) watchSpared(now time.Duration) {
 	// It harms nobody that the archive's store is slow to give those records, unless writes wait for the space that the limit would free.
 	if local := n.applied.archive.Local(); k.Through < local && !t.keeper.blocked && (!t.refusing || k.Spared <= local) {
 		t.sparer.watching = false
-	} else if t.sparer.givesUp(now, k, k.Bytes-t.keeper.slack.total, n.applied.Limits.MaxBytes) {
+	} else if !t.keeper.busy && t.sparer.givesUp(now, k, k.Bytes-t.keeper.slack.total, n.applied.Limits.MaxBytes) {
 		if t.sparer.rounds < selectiveRounds && !t.sparer.choosing && n.Format().Has(rule.LargestInterestsGoFirst) {
 			n.giveUpLargest()
 		} else {

@@ -110,6 +110,29 @@ func TestASizeLimitThatEndsAFullDiskSparesCommands(t *testing.T) {
 	}
 }
 
+func TestAPauseIsNotTakenForCommandsThatDoNotFit(t *testing.T) {
+	r := newSparingRig(t, false)
+	var commands []wire.Commit
+	for range 10 {
+		commands = append(commands, r.store("commands/7", 50))
+		r.flood("t/1", sparingBudget/30)
+	}
+	r.limit(broker.Limits{MaxBytes: sparingLimit})
+	for term := r.node.term; !term.sparer.watching || !term.keeper.busy; r.now += TickInterval { // until a step is under way
+		if r.drain(); r.now > time.Hour {
+			t.Fatal("the keeper has taken no step")
+		}
+		for _, n := range r.nodes {
+			n.Tick()
+		}
+	}
+	r.now += 2 * sparingPatience
+	r.pass(2 * sparingPatience)
+	r.link = r.connect(r.primary())
+	r.expectWithinLimit()
+	expect(t, "the first command is retained", r.retains("commands/7", commands[0]), true)
+}
+
 func TestCommandsThatDoNotFitAreGivenUpAndLaterOnesSpared(t *testing.T) {
 	r := newSparingRig(t, true)
 	first := r.store("commands/7", 50)
