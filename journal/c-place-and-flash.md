@@ -30,4 +30,4 @@ A cell that reads as erased though its program had begun cannot be told from an 
 
 ## Size
 
-These fixes, and those for cut-off edges, jumping timers and test clusters, took the core from 24,454 to 25,584 bytes on a Cortex-M4. The stated limit rose from 24 to 26 KiB.
+These fixes, and those for cut-off edges, jumping timers and test clusters, took the core from 24,454 to 25,648 bytes on a Cortex-M4. The stated limit rose from 24 to 26 KiB.

@@ -194,6 +194,7 @@ typedef struct {
     uint32_t due, life; /* of the device's certificate */
     bool confirming;    /* the present exchange only says that a renewal is in use */
     bool asked, unreported;
+    bool yielded; /* its connection to an errand, which it does once in each attempt */
     uint8_t failures;
     size_t got;
     uint64_t retry_at;

@@ -58,6 +58,7 @@ static uint32_t longest_pause(const hg_client *c) {
 
 void hg_renewal_failed(hg_client *c) {
     hg_renewal *r = &c->renewal;
+    r->yielded = false;
     r->failures = (uint8_t)hg_at_most(r->failures + 1U, 12);
     r->retry_at = hg_after(c, hg_up_to(c, hg_at_most(HG_SECOND << r->failures, longest_pause(c))));
     if (!r->confirming) {
@@ -119,6 +120,7 @@ static void take_answer(hg_client *c, hg_bytes answer) {
         return;
     }
     r->failures = 0;
+    r->yielded = false;
     hg_save_pass(c);
 }
 
@@ -160,7 +162,11 @@ static void exchange(hg_client *c) {
 void hg_renewal_tend(hg_client *c) {
     hg_renewal *r = &c->renewal;
     hg_connection *n = &c->connection;
-    if (n->state != HG_TLS_CLOSED && n->for_renewal) {
+    bool under_way = n->state != HG_TLS_CLOSED && n->for_renewal;
+    if (under_way && !r->yielded && n->failures == 0 && hg_link_wants_first_try(c)) {
+        r->yielded = true;
+        hg_hang_up(c);
+    } else if (under_way) {
         exchange(c);
         if (n->state != HG_TLS_CLOSED && hg_is_due(c, n->deadline)) {
             hg_connection_fail(c, HG_ERR_UNREACHABLE);

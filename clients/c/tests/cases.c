@@ -568,14 +568,17 @@ static void a_timer_that_jumps_past_the_edges_certificates_is_put_right_by_the_t
 }
 
 static void a_write_by_tls_does_not_wait_for_the_signer(void) {
-    begin(__func__, HG_WAKE_BY_WRITES, false, true);
-    write_reading(HG_STORED);
-    sleep_for(55 * DAY);
-    w.faults.signer_frozen = true;
-    device_boot();
-    device_publish(LARGEST_WRITE);
-    device_run_for(2 * HG_SECOND);
-    CHECK(d.outcomes[d.taken] == HG_STORED);
+    for (uint64_t renewing_for = 0; renewing_for <= HG_SECOND; renewing_for += HG_SECOND) {
+        begin(__func__, HG_WAKE_BY_WRITES, false, true);
+        write_reading(HG_STORED);
+        sleep_for(55 * DAY);
+        w.faults.signer_frozen = true;
+        device_boot();
+        device_run_for(renewing_for);
+        device_publish(LARGEST_WRITE);
+        device_run_for(2 * HG_SECOND);
+        CHECK(d.outcomes[d.taken] == HG_STORED);
+    }
 }
 
 static void an_edge_that_has_returned_soon_wakes_the_device(void) {
