@@ -44,12 +44,14 @@ func (b listenerBook) recall(ctx context.Context, ports ...*net.TCPListener) {
 		}
 	}
 	ports = slices.DeleteFunc(ports, func(l *net.TCPListener) bool { return l == nil })
-	switch count, err := b.Recall(ctx, b.date(), recall.Ways{Ports: ports, Send: b.door.Dismiss}); {
-	case err != nil:
-		b.first.Log.Warn("cannot tell all earlier listeners that this edge has restarted", "listeners", count, "error", err)
-	case count > 0:
-		b.first.Log.Info("told earlier listeners that this edge has restarted", "listeners", count)
-	}
+	b.Recall(ctx, b.date, recall.Ways{Ports: ports, Send: b.door.Dismiss}, func(count int, err error) {
+		switch {
+		case err != nil:
+			b.first.Log.Warn("cannot tell all earlier listeners that this edge has restarted", "listeners", count, "error", err)
+		case count > 0:
+			b.first.Log.Info("told earlier listeners that this edge has restarted", "listeners", count)
+		}
+	})
 }
 
 func (b listenerBook) ready() bool {

@@ -114,12 +114,18 @@ func (b *Book) read() ([]record, error) {
 	return records(data), err
 }
 
-// Former returns the listeners of earlier runs that still wait at a date.
+// Former returns the listeners of earlier runs that still wait at a date, and have not registered with this one.
 func (b *Book) Former(date uint32) (listeners []Listener, err error) {
 	all, err := b.read()
-	for _, r := range standing(all, date, math.MaxInt) {
-		if r.run() != b.run {
-			listeners = append(listeners, r.listener())
+	all, returned := standing(all, date, math.MaxInt), map[Ends]bool{}
+	for _, r := range all {
+		if r.run() == b.run {
+			returned[r.listener().Ends] = true
+		}
+	}
+	for _, r := range all {
+		if l := r.listener(); !returned[l.Ends] {
+			listeners = append(listeners, l)
 		}
 	}
 	return listeners, err

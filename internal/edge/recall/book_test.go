@@ -5,6 +5,8 @@ import (
 	"os"
 	"reflect"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func endsAt(port uint16) Ends {
@@ -93,4 +95,35 @@ func TestARegistrationThatMayHaveOvertakenTheLastIsRecalledToo(t *testing.T) {
 	}
 	b.mustSave(t)
 	expectFormer(t, dir, all[1:]...)
+}
+
+func TestARecallGoesOnUntilEachListenerHasReturnedOrWouldHaveChecked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		first, second := NewBook(dir), NewBook(dir)
+		const away, returns, ends = 1, 2, 3
+		for port, until := range map[uint16]uint32{away: 10_000, returns: 10_000, ends: 400} {
+			first.Registered(Listener{Ends: endsAt(port), Dismissal: []byte("old")}, until)
+		}
+		first.mustSave(t)
+		began, last := time.Now(), map[Ends]time.Duration{}
+		send := func(l Listener) {
+			now := time.Since(began)
+			if gap := now - last[l.Ends]; gap > max(now/3, 6*time.Second) {
+				t.Errorf("after %v, a listener has not been recalled for %v", now, gap)
+			}
+			if last[l.Ends] = now; l.Ends == endsAt(returns) && now > time.Minute {
+				second.Registered(Listener{Ends: l.Ends, Dismissal: []byte("new")}, 10_000)
+				second.mustSave(t)
+			}
+		}
+		second.Recall(t.Context(), func() uint32 { return 100 + uint32(time.Since(began).Seconds()) }, Ways{Send: send}, func(int, error) {})
+		for port, until := range map[uint16]time.Duration{away: 35 * time.Minute, returns: 70 * time.Second, ends: 260 * time.Second} {
+			if got := last[endsAt(port)]; got < until*4/5 || got > until*6/5 {
+				t.Errorf("listener %d is last recalled after %v, and not about %v", port, got, until)
+			}
+		}
+		second.mustSave(t)
+		expectFormer(t, dir, Listener{Ends: endsAt(returns), Dismissal: []byte("new")})
+	})
 }

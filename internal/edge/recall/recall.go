@@ -17,8 +17,13 @@ const (
 	pause    = 10 * time.Millisecond
 )
 
-// roundGaps lie between the rounds of a recall, since any packet may be lost. A listener that has come back ignores later ones.
-var roundGaps = [...]time.Duration{5 * time.Second, 15 * time.Second}
+// Any packet may be lost, and the link to the field may return long after the edge. So a recall goes on in rounds, each
+// a third of the time so far after the last, until every listener will have checked by itself. One that has come back ignores them.
+const (
+	leastGap    = 5 * time.Second
+	gapShare    = 3
+	recallLasts = 30 * time.Minute
+)
 
 // Ends are the addresses of a connection, or of a datagram.
 type Ends struct{ Edge, Client netip.AddrPort }
@@ -40,27 +45,34 @@ type Ways struct {
 	Send func(Listener)
 }
 
-// Recall tells the listeners of earlier runs to register again, and then forgets them. date is the cluster's, in Unix seconds.
-// It returns how many there were, and the last error in reaching one.
-func (b *Book) Recall(ctx context.Context, date uint32, ways Ways) (count int, err error) {
-	former, err := b.Former(date)
-	if err != nil || len(former) == 0 {
-		return 0, err
-	}
-	if err := sharePorts(ways.Ports, true); err != nil {
-		return len(former), err
-	}
-	err = ways.tell(ctx, former)
-	for _, gap := range roundGaps {
-		if sleep(ctx, gap) {
-			err = ways.tell(ctx, former)
+// Recall tells the listeners of earlier runs to register again, and in the end forgets them. date returns the cluster's,
+// in Unix seconds. After the first round, report is told how many there were, and the last error in reaching one.
+func (b *Book) Recall(ctx context.Context, date func() uint32, ways Ways, report func(count int, err error)) {
+	began := time.Now()
+	for first := true; ; first = false {
+		former, err := b.Former(date())
+		if len(former) > 0 {
+			err = ways.round(ctx, former)
+		}
+		if first && ctx.Err() == nil {
+			report(len(former), err)
+		}
+		passed := time.Since(began)
+		if len(former) == 0 && err == nil || passed >= recallLasts {
+			b.recalled.Store(!first)
+			return
+		}
+		if !sleep(ctx, max(passed/gapShare, leastGap)) {
+			return // the next run begins again
 		}
 	}
-	if ctx.Err() != nil {
-		return len(former), nil // the ports are closed, and the next run begins again
+}
+
+func (w Ways) round(ctx context.Context, listeners []Listener) error {
+	if err := sharePorts(w.Ports, true); err != nil {
+		return err
 	}
-	b.recalled.Store(true)
-	return len(former), errors.Join(err, sharePorts(ways.Ports, false))
+	return errors.Join(w.tell(ctx, listeners), sharePorts(w.Ports, false))
 }
 
 func (w Ways) tell(ctx context.Context, listeners []Listener) (lastErr error) {

@@ -53,10 +53,10 @@ func TestARecallEndsAConnectionThatOnlyTheClientStillHas(t *testing.T) {
 		t.Fatalf("the client found out by itself: %v", err)
 	}
 	ctx, stop := context.WithCancel(t.Context())
-	done := make(chan error)
+	done := make(chan error, 1)
 	go func() {
-		_, err := NewBook(dir).Recall(ctx, 100, Ways{Ports: []*net.TCPListener{port}})
-		done <- err
+		defer close(done)
+		NewBook(dir).Recall(ctx, func() uint32 { return 100 }, Ways{Ports: []*net.TCPListener{port}}, func(_ int, err error) { done <- err })
 	}()
 	must(t, client.SetReadDeadline(time.Now().Add(30*time.Second)))
 	if _, err := client.Read(make([]byte, 1)); !errors.Is(err, unix.ECONNRESET) {
