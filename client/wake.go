@@ -21,8 +21,8 @@ const (
 	// WakeByTCP keeps a silent TCP connection to each of three edges. It is right on any network.
 	WakeByTCP Wake = iota
 	// WakeByUDP has three edges remember the gateway's address, and takes none of their sockets. It is only for a network that
-	// never forgets a flow, which rules out a carrier's NAT. An edge that crashes forgets the gateway for up to half an hour.
-	// It is off by default for those two reasons: see journal/waking-listeners.md.
+	// never forgets a flow, which rules out a carrier's NAT. It is off by default for that reason: see journal/waking-listeners.md.
+	// Where UDP is blocked, the consumer is woken by TCP instead.
 	WakeByUDP
 	// WakeByWrites is for a device that sleeps. It holds nothing open, and gets its records after
 	// the next write of [ConsumerConfig.Publisher], whose answer says whether any wait.
@@ -69,7 +69,7 @@ func (cfg *ConsumerConfig) wakeConfig(transport Transport) (config listen.Config
 	case cfg.Wake == WakeByWrites:
 		config.Way = listen.ByWrites
 	case cfg.Wake == WakeByUDP:
-		config.Way = listen.ByUDP
+		config.Way, config.HasLines = listen.ByUDP, hasLines
 	case hasLines && len(identity.Follow) > 0:
 		config.Way = listen.ByTCP
 	}

@@ -54,6 +54,8 @@ type Config struct {
 	Secret seal.Random
 	// Short lets an edge bring records. It is for a reader whose place moves only when it has one.
 	Short bool
+	// HasLines says that the host can open lines, which one that is woken ByUDP then uses if UDP is blocked.
+	HasLines bool
 }
 
 // An Action is one thing that the host must do, with a line or with UDP.
@@ -100,6 +102,7 @@ type Listener struct {
 	after   wire.Commit // the reader has all records through here; 0 while it is reading
 	place   wire.Place  // the same, if a record may be brought from there; otherwise zero
 	silence silence
+	detour  detour
 	errands [errandCount]errand
 	edge    int // to which errands go
 }
@@ -139,7 +142,9 @@ func (l *Listener) SetPass(now time.Duration, pass seal.Pass) {
 	for i := range l.posts {
 		l.posts[i].short, l.posts[i].state, l.posts[i].due = untold, unregistered, now // it could not open the replies to its old requests
 	}
-	l.endTrial(now)
+	if l.endTrial(now); l.detour.taken {
+		l.changeWay()
+	}
 }
 
 // DropPass forgets its ticket, and closes its lines.
@@ -208,6 +213,9 @@ func (l *Listener) Receive(now time.Duration, line int, datagram []byte) Reply {
 	r := l.sender.Open(l.clock(), datagram)
 	if p := l.postAt(r.Edge); r.Kind == seal.Again && p != nil {
 		p.short = untold // another version may have started there
+	}
+	if r.Kind != seal.Ignored && line == UDP {
+		l.detour.suspected = false
 	}
 	if r.Kind == seal.Again || r.Kind == seal.Answered {
 		l.takenAt = max(l.takenAt, r.SentAt)

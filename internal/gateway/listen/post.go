@@ -21,8 +21,9 @@ const (
 	// of the first copy, a registration needs no answer: if it is lost, the next copy soon shows that.
 	quietWithin = time.Second
 
-	// A post that fails pauses for a quarter of the time for which it has been failing, within these bounds.
-	// While no edge can wake the gateway, it is in a hurry.
+	// A post that fails pauses for a share of the time for which it has been failing, within these bounds. While no edge can
+	// wake the gateway, it is in a hurry. Otherwise the share is small, since the other edges may fail once this one is back.
+	pauseShare, hurriedShare     = 32, 4
 	leastPause, longestPause     = 2 * time.Second, 5 * time.Minute
 	leastHurried, longestHurried = 200 * time.Millisecond, 10 * time.Second
 )
@@ -223,6 +224,7 @@ func (l *Listener) Check(now time.Duration) {
 
 // Greeted says that the reader has a new TLS connection.
 func (l *Listener) Greeted(now time.Duration) {
+	l.detour.greeted()
 	if l.hasten(now); l.config.Way == ByUDP {
 		l.Check(now) // it may have dialled because its edges restarted, and has no line whose end would show that
 	}
@@ -256,11 +258,12 @@ func (l *Listener) fail(p *post) {
 	if p.failingSince == 0 {
 		p.failingSince = l.now
 	}
-	least, longest := leastPause, longestPause
+	share, least, longest := time.Duration(pauseShare), leastPause, longestPause
 	if l.sound() == 0 {
-		least, longest = leastHurried, longestHurried
+		share, least, longest = hurriedShare, leastHurried, longestHurried
 	}
-	p.due = l.now + l.upTo(min(max((l.now-p.failingSince)/4, least), longest))
+	p.due = l.now + l.upTo(min(max((l.now-p.failingSince)/share, least), longest))
+	l.chooseWay()
 }
 
 // leave gives up a post's registration, and its line.

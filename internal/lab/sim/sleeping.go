@@ -47,7 +47,7 @@ func (v *valve) prepareToSleep(config *consumer.Config) {
 	w := v.room.w
 	if v.bedside = (bedside{way: v.way}); v.way != 0 {
 		config.KeepAlive, config.Thrifty = longLife, true
-		config.Wake = listen.Config{Way: v.way, Epoch: w.unix() - uint32(v.proc.Now().Seconds()), Secret: w.fill}
+		config.Wake = listen.Config{Way: v.way, Epoch: w.unix() - uint32(v.proc.Now().Seconds()), Secret: w.fill, HasLines: true}
 	}
 }
 

@@ -239,3 +239,43 @@ func TestAValveWhoseNewTicketIsDeadAtEveryEdgeGetsAnother(t *testing.T) {
 		c.requireHeardWithin(hearWithin)
 	})
 }
+
+func TestTwoFrozenEdgesDoNotDelayAValveWhoseUDPIsBlocked(t *testing.T) {
+	t.Parallel()
+	p := calmPlan()
+	p.Edges, p.ClockRate = 3, 1
+	for sound := range p.Edges {
+		script(t, p, func(w *World, _ []*machine) {
+			w.air.blocked = true
+			c := w.sleepingValves()
+			w.runFor(10 * time.Second)
+			c.stayAt(w.edges[sound])
+			w.edges[(sound+1)%3].proc.paused, w.edges[(sound+2)%3].proc.paused = true, true
+			for range 2 {
+				o := c.send(0)
+				w.runFor(hearWithin)
+				w.expect(o.recipients[2].had, "the valve that is woken by UDP had its command in time")
+			}
+			w.edges[(sound+1)%3].proc.resume()
+			w.edges[(sound+2)%3].proc.resume()
+			c.dialledAt = 0
+		})
+	}
+}
+
+func TestAnEdgeThatHasReturnedSoonWakesTheValves(t *testing.T) {
+	t.Parallel()
+	p := calmPlan()
+	p.Edges, p.ClockRate = 3, 1
+	script(t, p, func(w *World, _ []*machine) {
+		w.edges[0].crash()
+		c := w.sleepingValves()
+		w.runFor(100 * time.Second)
+		w.edges[0].start()
+		c.stayAt(w.edges[0])
+		w.runFor(3 * time.Second)
+		w.edges[1].proc.paused, w.edges[2].proc.paused = true, true
+		c.requireHeardWithin(hearWithin)
+		c.dialledAt = 0
+	})
+}
