@@ -52,6 +52,8 @@ type edgeStatus struct {
 	Index int `json:"index"`
 	*edgeserver.Status
 	Error string `json:"error,omitempty"`
+
+	stray string // see describeStray
 }
 
 func newStatusCommand() *cobra.Command {
@@ -62,7 +64,8 @@ func newStatusCommand() *cobra.Command {
 
 It changes nothing, and works while nodes are down or frozen. It says how many more
 replicas can fail without a stall, and what a stalled cluster waits for. It exits
-non-zero if there is no primary, after giving an election that is under way 2 s to end.
+non-zero if there is no primary, after giving an election that is under way 2 s to end,
+or if an edge still runs for a cluster or a group that has been replaced.
 
 With --wait it succeeds only once every replica is normal, has a whole disk and
 stores a new entry within a second, every edge is ready, and no writes are refused
@@ -95,6 +98,7 @@ Of several groups it shows a line for each, and needs all of them to be well.`,
 				err = status.noPrimary()
 			} else if err = status.checkVersion(); err == nil {
 				status.Warnings = append(status.Warnings, calledOff(op, awaited, status, nil)...)
+				err = status.checkStrays(except)
 			}
 			if overtaken := checkNotOvertaken(ctx, op, status, except); *wait {
 				err = errors.Join(err, overtaken)
@@ -142,20 +146,24 @@ func Survey(ctx context.Context, op *cli.Operator) Report {
 		s.Problem = s.Overview.Problem()
 	}
 	for i, answer := range edges {
+		stray := describeStray(op, op.Cluster.EdgeID(i), answer)
 		if errors.Is(answer.Err, admin.ErrNotServing) {
 			answer.Value = edgeserver.Status{NotReady: answer.Err.Error(), Stats: edge.Stats{Primary: -1}}
 		} else if answer.Err != nil {
-			s.Edges = append(s.Edges, edgeStatus{Index: op.Cluster.EdgeID(i), Error: answer.Err.Error()})
+			s.Edges = append(s.Edges, edgeStatus{Index: op.Cluster.EdgeID(i), Error: answer.Err.Error(), stray: stray})
 			continue
 		}
 		answer.Value = answer.Value.Of(s.OfGroup.Index)
-		s.Edges = append(s.Edges, edgeStatus{Index: op.Cluster.EdgeID(i), Status: &answer.Value})
+		if stray != "" {
+			answer.Value.Ready, answer.Value.NotReady = false, "it is set up for the group as it was before a salvage"
+		}
+		s.Edges = append(s.Edges, edgeStatus{Index: op.Cluster.EdgeID(i), Status: &answer.Value, stray: stray})
 		s.Waiting += answer.Value.Waiting
 	}
 	if s.unseen = mayServeUnseen(op, s); s.unseen {
 		s.Problem = "too few replicas answer at their present hosts, but the old machines of " + admin.ListReplicas(unjoined(op, s.Overview)) + " may be serving"
 	}
-	s.Warnings = cli.OrEmpty(slices.Concat(restoreWarnings(s), Warnings(op, s), replacedWarnings(op, s), s.unansweredWrites(nil), returnWarnings(s), startAdvice(s), moveWarnings(s), healingWarnings(s), spareWarnings(s), resizeWarnings(s), copyWarnings(s)))
+	s.Warnings = cli.OrEmpty(slices.Concat(restoreWarnings(s), s.strayWarnings(nil), Warnings(op, s), replacedWarnings(op, s), s.unansweredWrites(nil), returnWarnings(s), startAdvice(s), moveWarnings(s), healingWarnings(s), spareWarnings(s), resizeWarnings(s), copyWarnings(s)))
 	return s
 }
 

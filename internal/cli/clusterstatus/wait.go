@@ -143,7 +143,7 @@ func (s Report) unsound(except []string) (err error) {
 	if down := slices.DeleteFunc(s.edgesDown(), func(name string) bool { return slices.Contains(except, name) }); len(down) > 0 {
 		err = errors.Join(err, fmt.Errorf("not every edge is ready: %s; to go on without, use --except", strings.Join(down, ", ")))
 	}
-	return err
+	return errors.Join(err, s.checkStrays(except))
 }
 
 func (s Report) edgesDown() (names []string) {

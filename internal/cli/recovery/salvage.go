@@ -207,6 +207,9 @@ func writeDamage(w io.Writer, report salvage.Report, budget config.Size) {
 		fmt.Fprintln(w, "A split of this group was under way. Neither this disk nor any running node shows that it happened, so it is called off.")
 		fmt.Fprintln(w, "If its new replicas are down, they may have later writes: start them, and salvage again. Otherwise stop them, and delete their folders.")
 	}
+	for _, file := range report.ForeignNames {
+		fmt.Fprintf(w, "%s is of another cluster, such as a rehearsal, so its consumers and limits are NOT used.\n", file)
+	}
 	for _, u := range report.Unreadable {
 		if u.Bytes > 0 {
 			fmt.Fprintf(w, "%d bytes of %s could not be read.\n", u.Bytes, u.File)

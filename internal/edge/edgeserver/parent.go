@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -41,7 +42,7 @@ func visitParent(ctx context.Context, cfg config.Edge, warn func(string, ...any)
 	if err != nil {
 		warn("this edge may not be able to stop the cluster that its own has replaced", "error", err)
 	}
-	visitors = append(visitors, first)
+	visitors = slices.Concat([]*pki.Credential{cfg.Credential}, visitors, []*pki.Credential{first})
 	if older, err := pki.Load(filepath.Join(cfg.Dir, config.OlderVisitorFile)); err == nil && older.Cluster == first.Cluster {
 		visitors = append(visitors, older)
 	}
@@ -50,9 +51,7 @@ func visitParent(ctx context.Context, cfg config.Edge, warn func(string, ...any)
 	for _, address := range addresses {
 		wg.Go(func() {
 			for ctx.Err() == nil {
-				for _, visitor := range visitors {
-					admin.Visit(ctx, visitor, address, nil)
-				}
+				admin.Visit(ctx, cfg.Cluster, visitors, address, nil)
 				select {
 				case <-ctx.Done():
 				case <-time.After(visitPeriod):
@@ -87,4 +86,10 @@ func (h *herald) hearVisits(config *tls.Config) {
 		}
 		return err
 	}
+}
+
+// isOwnVisitor reports whether a connection is from this cluster's own search for the edges that it replaces, which is no client's mistake.
+func isOwnVisitor(conn *tls.Conn) bool {
+	peer, err := pki.PeerIdentity(conn.ConnectionState())
+	return err == nil && len(peer.Replaces) > 0 // the handshake has refused another cluster's
 }

@@ -45,6 +45,9 @@ type Status struct {
 	Kafka           kafkadoor.Stats          `json:"kafka"`
 	Signer          signing.Status           `json:"signer"`
 
+	// Histories has the one that the edge serves, or would, for each group.
+	Histories []config.ID `json:"histories,omitempty"`
+
 	Groups []GroupStatus `json:"groups,omitempty"` // if there are several
 	// Lineups has the config.Lineup.Text of each group that has been resized, for operators whose folders are older.
 	Lineups map[int]string             `json:"lineups,omitempty"`
@@ -65,6 +68,7 @@ func (s *server) status() Status {
 	status.MQTTConnections, status.MQTTRefusals, status.Kafka = s.mqtt.Connections(), s.mqtt.Refusals(), s.kafka.Stats()
 	for index := range s.live.Now().Set {
 		status.add(index, s.groupStatus(index))
+		status.Histories = append(status.Histories, s.links()[index].History())
 	}
 	if len(status.Groups) == 1 {
 		status.Groups = nil

@@ -50,11 +50,10 @@ func NoteParentEdges(c config.Cluster, addresses []string) error {
 	return config.Notes(c.AuthorityFile(config.ParentEdgesFile)).Add(addresses...)
 }
 
-// ParentEdges returns the addresses from NoteParentEdges, but for those that the cluster has taken over.
+// ParentEdges returns the addresses from NoteParentEdges. Those that the cluster lists as its own are among them,
+// since an old edge may start there before the new one is installed, or in its place.
 func ParentEdges(c config.Cluster) ([]string, error) {
-	addresses, err := config.Notes(c.AuthorityFile(config.ParentEdgesFile)).Read()
-	own := c.BinaryAddresses()
-	return slices.DeleteFunc(addresses, func(address string) bool { return slices.Contains(own, address) }), err
+	return config.Notes(c.AuthorityFile(config.ParentEdgesFile)).Read()
 }
 
 // TellOfParent writes the cluster's ParentEdges and Visitors in the folder of one of its edges.

@@ -20,6 +20,7 @@ import (
 type memory struct {
 	past.Names
 	unreadable []Unreadable
+	foreign    []string // the files that are of neither the old cluster nor a real successor
 	// complete says that the sources include a backup, or most of the group's replicas. No newer one is then to be had.
 	complete bool
 	// lacking are the earlier successors whose names no source shows. They may have run on other hosts.
@@ -31,6 +32,7 @@ type memory struct {
 // remembered merges the files in the replicas' folders, and the backup's. It leaves rehearsals out.
 func (s source) remembered(group int) (m memory) {
 	var sources []past.Names
+	histories := s.historiesThatCount()
 	add := func(names past.Names, of config.Cluster) {
 		if names.History == [16]byte{} { // version 0.5.0 and earlier did not say
 			names.History = of.ID
@@ -46,7 +48,9 @@ func (s source) remembered(group int) (m memory) {
 	read := func(of config.Cluster, dirs []string) (found int) {
 		for _, dir := range dirs {
 			file := filepath.Join(dir, past.NamesFile)
-			if names, err := past.ReadNamesFile(file); err == nil {
+			if names, err := past.ReadNamesFile(file); err == nil && !names.IsOf(histories...) {
+				m.foreign = append(m.foreign, file)
+			} else if err == nil {
 				add(names, of)
 				ofUnfinished := slices.ContainsFunc(names.Unfinished, func(n past.Names) bool { return of.ID != s.old.ID && n.History == of.History(group) })
 				if names.IsReplicas() && !names.Doubted || ofUnfinished {
@@ -63,13 +67,13 @@ func (s source) remembered(group int) (m memory) {
 	if beside := filepath.Join(s.data, ".."); s.data != "" && slices.Contains(dirs, s.old.ReplicaDir(s.place)) && !slices.Contains(dirs, beside) {
 		read(s.old, []string{beside})
 	}
-	if group < len(s.backedUp) {
+	if group < len(s.backedUp) && s.backedUp[group].Names.IsOf(histories...) {
 		add(s.backedUp[group].Names, s.old)
 		m.complete = true
 	}
 	for _, c := range s.kin.real {
 		found := read(c, foldersOf(c, group))
-		if facts := s.kin.backedUp[c.ID]; group < len(facts) {
+		if facts := s.kin.backedUp[c.ID]; group < len(facts) && facts[group].Names.IsOf(histories...) {
 			add(facts[group].Names, c)
 		} else if found == 0 && group < c.GroupCount() && !s.kin.undeclared[c.ID] {
 			m.lacking = append(m.lacking, c.ID)
@@ -77,6 +81,19 @@ func (s source) remembered(group int) (m memory) {
 	}
 	m.Names = past.Merge(sources...)
 	return m
+}
+
+// historiesThatCount returns those of the old cluster, of the clusters that it replaced, and of its real successors.
+func (s source) historiesThatCount() []config.ID {
+	histories := s.old.Histories()
+	replaced, _ := folders.Replaces(s.old) // a damaged statement must not stop a salvage
+	for _, id := range replaced {
+		histories = append(histories, id)
+	}
+	for _, c := range s.kin.real {
+		histories = append(histories, c.Histories()...)
+	}
+	return histories
 }
 
 // earlierSuccessors returns those whose names and limits count. Every group has all of those, so the first is asked.

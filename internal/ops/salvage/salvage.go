@@ -67,6 +67,8 @@ type Report struct {
 	NamesUnknown bool `json:"names_unknown,omitempty"`
 	// Unreadable lists the survivor's files that could not be read whole.
 	Unreadable []Unreadable `json:"unreadable,omitempty"`
+	// ForeignNames lists the names.bin files that were left out, because they are another cluster's, such as a rehearsal's.
+	ForeignNames []string `json:"foreign_names,omitempty"`
 	// SplitCalledOff says that the survivor's log planned a split, and did not show that it had happened.
 	SplitCalledOff bool `json:"split_called_off,omitempty"`
 	// BeforeSplit says that the group came from a split, and that its data ends before that.
@@ -344,7 +346,7 @@ func (s source) fill(successor, recorder config.Cluster, amend func(*Seam)) (rep
 		return report, fmt.Errorf("salvage from %s: %w", data, err)
 	}
 	report.Unheld, report.Unread, report.Unreadable = found.Unheld, found.Unread, slices.Concat(unreadable, found.Unreadable)
-	report.Damaged = report.Damaged || len(unreadable) > 0
+	report.Damaged, report.ForeignNames = report.Damaged || len(unreadable) > 0, found.ForeignNames
 	return report, errors.Join(os.RemoveAll(scratch), formatJustEnough(successor, place, report.Head.View))
 }
 
@@ -358,7 +360,7 @@ func (s source) seam(successor, recorder config.Cluster, group int, told registr
 		return seam, found, err
 	}
 	remembered := s.remembered(group)
-	seam.Remembered, found.Unreadable = remembered.Names, remembered.unreadable
+	seam.Remembered, found.Unreadable, found.ForeignNames = remembered.Names, remembered.unreadable, remembered.foreign
 	seam.Earlier, seam.Seen = s.kin.salvagesOf(group), max(s.kin.highest(group), remembered.Commit, s.seen[group])
 	if s.backedUp != nil {
 		for place := range successor.Edges {

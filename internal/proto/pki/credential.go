@@ -128,6 +128,16 @@ func (c *Credential) DrillOnly() bool {
 // the cluster whose role is not accepted on that link.
 var ErrWrongRole = errors.New("wrong role")
 
+// An OtherClusterError is the handshake error for a node or an operator of another cluster that has the same authority.
+type OtherClusterError struct {
+	Peer        string
+	Theirs, Own [16]byte
+}
+
+func (e OtherClusterError) Error() string {
+	return fmt.Sprintf("%q belongs to cluster %x, and this is cluster %x", e.Peer, e.Theirs, e.Own)
+}
+
 // ServerTLS returns a new configuration that accepts only this cluster's
 // certificates with one of the given roles. It does not check revocation.
 // Change the result itself, and not a clone, or the change is lost when c adopts a renewal.
@@ -192,7 +202,7 @@ func (c *Credential) baseTLS(accept []Role) *tls.Config {
 			}
 			// The fleet outlives a salvage. The old cluster's own members must not.
 			if peer.Cluster != c.Cluster && !peer.Role.inFleet() && !c.Role.inFleet() {
-				return fmt.Errorf("%q belongs to cluster %x, and this is cluster %x", peer.Name, peer.Cluster, c.Cluster)
+				return OtherClusterError{Peer: peer.Name, Theirs: peer.Cluster, Own: c.Cluster}
 			}
 			if peer.Role == RoleReplica && c.Role == RoleReplica {
 				return peer.checkGroup(c.Group)

@@ -55,6 +55,18 @@ func (n Names) Lists() []Names {
 	return lists
 }
 
+// IsOf reports whether any of the Lists is of one of these histories, or of the same group before or after a salvage.
+// Any other file is a leftover, such as a rehearsal's, whose limits could delete records. A file of version 0.5.0 may be anybody's.
+func (n Names) IsOf(histories ...config.ID) bool {
+	if n.History == [16]byte{} && (n.Reach() != 0 || len(n.Unfinished) == 0) {
+		return true
+	}
+	return slices.ContainsFunc(n.Lists(), func(list Names) bool {
+		of := config.ID(list.History)
+		return slices.ContainsFunc(histories, func(h config.ID) bool { return h == of || h.Follows(of) || of.Follows(h) })
+	})
+}
+
 // Changed returns a commit number that changes whenever any of the Lists does.
 func (n Names) Changed() wire.Commit {
 	if last := len(n.Unfinished) - 1; last >= 0 {
@@ -153,6 +165,9 @@ func (n Names) Trimmed() Names {
 
 // After returns what to save in the place of the saved names, if anything.
 func (n Names) After(saved Names) (_ Names, due bool) {
+	if saved.History != n.History && saved.History != [16]byte{} {
+		return n, true // another history's numbers say nothing of which is newer
+	}
 	if !n.equals(saved) || len(saved.Unfinished) > 0 {
 		return n, n.Commit >= saved.Commit // an earlier version saved the same names without their filters
 	}

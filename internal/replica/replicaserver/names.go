@@ -145,6 +145,9 @@ func (s *server) unsavedNames() (next past.Names, due bool) {
 	if err != nil {
 		return next, false // or be doing that
 	}
+	if !saved.IsOf(next.History, lineage.History.Parent) {
+		saved = past.Names{}
+	}
 	next.List = slices.DeleteFunc(next.List, func(n broker.MadeName) bool { return n.Made <= lineage.History.Shared })
 	return next.Trimmed().Beside(saved)
 }

@@ -108,7 +108,12 @@ func (b backend) LostNames(context.Context) (admin.LostNames, error) {
 	if err != nil {
 		return admin.LostNames{}, fmt.Errorf("%w: %w", admin.ErrInvalid, err)
 	}
-	return served(b, func(state *broker.Broker) admin.LostNames { return lostNames(saved, state) })
+	return served(b, func(state *broker.Broker) admin.LostNames {
+		if !saved.IsOf(b.config.History(), state.Lineage().History.Parent) {
+			return admin.LostNames{Doubted: true}
+		}
+		return lostNames(saved, state)
+	})
 }
 
 func (b backend) Skips(context.Context) (wire.Skips, error) {
