@@ -121,7 +121,7 @@ func TestARehearsalsNamesAndLimitsCountNowhere(t *testing.T) {
 	real.awaitRecordOfName("billing")
 	real.must(real.Close())
 
-	// A salvage leaves it out, and so does a successor whose hosts still have it.
+	// A salvage leaves it out. A successor whose hosts still have it takes only its consumers, and does not believe that those are all.
 	leave(c.Dir)
 	dir, report := c.salvageTo("--replace-parent")
 	if len(report.ForeignNames) != len(c.Replicas) || report.Retention.MaxAgeMS != 0 {
@@ -132,5 +132,8 @@ func TestARehearsalsNamesAndLimitsCountNowhere(t *testing.T) {
 	next.ready()
 	next.commandFails(argv("restore finish --timeout 50s"), "no names.bin shows")
 	next.command(argv("restore finish --without-names --timeout 50s"))
-	next.expectNames("billing  m/")
+	next.expectNames("billing  m/", "rehearsed  m/")
+	if retention := next.primaryOf(0).Retention; retention.MaxAgeMS != 0 {
+		t.Errorf("the successor has the retention %+v", retention)
+	}
 }

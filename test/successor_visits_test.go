@@ -45,7 +45,7 @@ func TestAnAddedEdgeIsToldOfTheParentsEdges(t *testing.T) {
 	next := parent.restoreWithEditedAddresses("authority/*")
 	added, err := config.LoadEdge(commandJSON[struct{ Dir string }](next, "add-edge", "127.0.0.1").Dir)
 	parent.must(err)
-	if addresses, err := added.ParentEdges(); !slices.Equal(addresses, parent.Config.BinaryAddresses()) || len(added.Credential.Replaces) == 0 {
+	if addresses, err := added.ParentEdges(); !slices.Equal(addresses, slices.Concat(parent.Config.BinaryAddresses(), next.Config.BinaryAddresses())) || len(added.Credential.Replaces) == 0 {
 		t.Errorf("it shows %d clusters to %q: %v", len(added.Credential.Replaces), addresses, err)
 	}
 }

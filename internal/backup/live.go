@@ -9,8 +9,10 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/salvaged"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/archived"
 	"corvale.example/harrowgate/internal/replica/moving"
@@ -20,9 +22,11 @@ var errNoGroup = errors.New("no node that answers knows where the group is")
 
 // A finder finds the replicas that serve a cluster now.
 type finder struct {
-	dir   string // the operator's folder
-	id    config.ID
-	asked atomic.Int64 // how often primary and volumes have
+	dir string // the operator's folder
+	id  config.ID
+	// copied, once it is set, returns the backup's catalog, or nil.
+	copied func() *catalog.Catalog
+	asked  atomic.Int64 // how often primary and volumes have
 
 	mu       sync.Mutex
 	answered *config.Cluster // as it was when a group last answered
@@ -45,8 +49,34 @@ func (f *finder) find(ctx context.Context, try int, answered *config.Cluster) (c
 		cluster = *answered
 	}
 	cluster = admin.Serving(ctx, cluster)
+	if later := f.withCopiedHistories(cluster); !slices.Equal(later.Histories(), cluster.Histories()) {
+		cluster = admin.Serving(ctx, later)
+	}
 	groups, err := admin.OpenGroups(cluster)
 	return cluster, groups, err
+}
+
+// latestHistory returns a group's history, unless the backup has copied a later one. A salvage has then replaced it,
+// and to copy it again would make its end the newest time, without anything that was written since.
+func (f *finder) latestHistory(group int, history config.ID) config.ID {
+	if f.copied == nil || f.copied() == nil {
+		return history
+	}
+	for _, chain := range f.copied().Chains {
+		if chain.Group == group && config.ID(chain.History).Follows(history) {
+			history = chain.History
+		}
+	}
+	return history
+}
+
+func (f *finder) withCopiedHistories(c config.Cluster) config.Cluster {
+	for group, history := range c.Groups {
+		if latest := f.latestHistory(group, history); latest != history {
+			c = c.WithHistory(group, latest)
+		}
+	}
+	return c
 }
 
 func (f *finder) format(ctx context.Context) (wire.Format, error) {
@@ -128,6 +158,10 @@ func (g *liveGroup) Pulse(ctx context.Context, query admin.PulseQuery) (admin.Pu
 	}
 	pulse, err := g.client.Pulse(ctx, query)
 	g.takesCopied = pulse.History != config.ID{}
+	history := cmp.Or(pulse.History, g.cluster.History(g.index))
+	if latest := g.finder.latestHistory(g.index, history); err == nil && latest != history {
+		pulse, err = admin.Pulse{}, salvaged.ReplacedError{Group: g.index, History: history, By: latest}
+	}
 	if err != nil {
 		g.client.Close()
 		g.client = nil
@@ -135,7 +169,7 @@ func (g *liveGroup) Pulse(ctx context.Context, query admin.PulseQuery) (admin.Pu
 		g.answered, g.tries = new(g.cluster), 0
 		g.finder.remember(g.answered)
 	}
-	return pulse, cmp.Or(pulse.History, g.cluster.History(g.index)), err
+	return pulse, history, err
 }
 
 func (g *liveGroup) Tap() Tap {

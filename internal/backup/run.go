@@ -80,6 +80,7 @@ func (j Job) Run(ctx context.Context) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
+	j.finder.copied = w.Catalog
 	if _, err := w.open(ctx); needsOperator(err) { // before the cluster comes to expect this backup
 		return nil, err
 	}

@@ -135,7 +135,7 @@ func Survey(ctx context.Context, op *cli.Operator) Report {
 	s := Report{Cluster: op.Cluster.ID, InGroup: op.InGroup(), OfGroup: op.Client.Group, lineup: op.Cluster.Lineup(op.Client.Group.Index)}
 	var edges []admin.Answer[edgeserver.Status]
 	var wg sync.WaitGroup
-	wg.Go(func() { edges = admin.AskEdges[edgeserver.Status](ctx, op.Client, EdgeStatusPath) })
+	wg.Go(func() { edges = askEdges(ctx, op) })
 	s.Overview = op.Client.Settled(ctx)
 	s.Resizing = resizing.Progress(ctx, op.Cluster, s.OfGroup.Index, s.Overview)
 	s.Splitting = splitting.Progress(ctx, op.Cluster, s.OfGroup.Index, s.Overview)
@@ -165,6 +165,17 @@ func Survey(ctx context.Context, op *cli.Operator) Report {
 	}
 	s.Warnings = cli.OrEmpty(slices.Concat(restoreWarnings(s), s.strayWarnings(nil), Warnings(op, s), replacedWarnings(op, s), s.unansweredWrites(nil), returnWarnings(s), startAdvice(s), moveWarnings(s), healingWarnings(s), spareWarnings(s), resizeWarnings(s), copyWarnings(s)))
 	return s
+}
+
+// askEdges gives at least the whereabouts of an edge that has yet to hear from a serving replica.
+func askEdges(ctx context.Context, op *cli.Operator) []admin.Answer[edgeserver.Status] {
+	edges := admin.AskEdges[edgeserver.Status](ctx, op.Client, EdgeStatusPath)
+	for i := range edges {
+		if errors.Is(edges[i].Err, admin.ErrNotServing) {
+			edges[i].Value.Whereabouts, _ = op.Client.EdgeWhereabouts(ctx, i) // they only add to the error
+		}
+	}
+	return edges
 }
 
 // Warnings lists what an operator should know of a survey.

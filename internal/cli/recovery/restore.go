@@ -243,7 +243,7 @@ func (n givenNames) factsOf(history *admin.History) (facts []directory.Fact) {
 func noNewerNames(op *cli.Operator) error {
 	supply := "give it with --names"
 	if op.SeveralGroups() {
-		supply = "copy the old cluster's into the folder of one of that group's replicas, and give a successor's with --names"
+		supply = "copy the old cluster's into the folder of one of that group's replicas, or give a successor's with --names"
 	}
 	return fmt.Errorf("no names.bin shows all the consumers and limits that are newer than the restored data, so the cluster could delete records that they need. "+
 		"If a replica of the old cluster, or of an earlier successor, has a newer one, %s. Otherwise start every named consumer, check \"harrowgate retention\", and run this again with --without-names", supply)

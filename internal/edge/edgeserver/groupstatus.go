@@ -1,6 +1,7 @@
 package edgeserver
 
 import (
+	"fmt"
 	"reflect"
 	"slices"
 	"strconv"
@@ -29,6 +30,9 @@ func (s *server) groupStatus(index int) GroupStatus {
 	status.Stats, status.datagrams = h.Core.Stats(now), s.datagrams.Status(index)
 	err := h.Core.Uplink.Ready(now)
 	h.Unlock()
+	if replaced := s.links()[index].CheckHistory(); replaced != nil {
+		err = fmt.Errorf("%w; give this edge the node.toml that the salvage wrote, and restart it", replaced)
+	}
 	status.Ready = err == nil
 	if err != nil {
 		status.NotReady = err.Error()

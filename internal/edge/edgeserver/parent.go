@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"corvale.example/harrowgate/internal/edge/accept"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -88,8 +89,15 @@ func (h *herald) hearVisits(config *tls.Config) {
 	}
 }
 
-// isOwnVisitor reports whether a connection is from this cluster's own search for the edges that it replaces, which is no client's mistake.
-func isOwnVisitor(conn *tls.Conn) bool {
+// takesOwnVisit ends a connection that is from this cluster's own search for the edges that it replaces, which is no client's mistake.
+func (s *server) takesOwnVisit(conn *tls.Conn, socket *accept.Socket) bool {
+	if len(s.config.Credential.Replaces) == 0 {
+		return false
+	}
 	peer, err := pki.PeerIdentity(conn.ConnectionState())
-	return err == nil && len(peer.Replaces) > 0 // the handshake has refused another cluster's
+	if err != nil || len(peer.Replaces) == 0 { // the handshake has refused another cluster's visitor
+		return false
+	}
+	_ = socket.Close()
+	return true
 }

@@ -39,7 +39,7 @@ func (s *server) newPart(cfg config.Edge, index int, newHub func(edge.Config, *s
 	}
 	p.hub = newHub(core, log)
 	if p.links, err = links.New(p.hub, cfg, &s.hosts, s.options.Dial); err == nil {
-		p.links.Groups, p.links.Splits = s.links, s.splits.learn
+		p.links.Groups, p.links.Splits, p.links.Salvaged = s.links, s.splits.learn, s.salvaged
 		p.links.KeepRevocations(s.kept.add)
 	}
 	return p, err

@@ -18,6 +18,7 @@ import (
 	"corvale.example/harrowgate/internal/edge/signing"
 	"corvale.example/harrowgate/internal/edge/uplink"
 	"corvale.example/harrowgate/internal/edge/upload"
+	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/telemetry"
 	"corvale.example/harrowgate/internal/proto/mqtt"
@@ -45,14 +46,8 @@ type Status struct {
 	Kafka           kafkadoor.Stats          `json:"kafka"`
 	Signer          signing.Status           `json:"signer"`
 
-	// Histories has the one that the edge serves, or would, for each group.
-	Histories []config.ID `json:"histories,omitempty"`
-
 	Groups []GroupStatus `json:"groups,omitempty"` // if there are several
-	// Lineups has the config.Lineup.Text of each group that has been resized, for operators whose folders are older.
-	Lineups map[int]string             `json:"lineups,omitempty"`
-	Splits  config.GroupMap            `json:"splits,omitzero"` // likewise, if there has been one
-	Moves   map[int][]config.Residence `json:"moves,omitempty"` // likewise, of each group whose replicas have moved
+	admin.Whereabouts
 }
 
 // status describes the edge. Of several groups it gives the sums, and is ready if any is, since
@@ -60,15 +55,11 @@ type Status struct {
 func (s *server) status() Status {
 	status := Status{Name: s.config.Credential.Name, Listen: s.config.Listen, Counts: s.acceptor.Counts(), Usage: s.hub.Uploads.Usage()}
 	status.CertificateExpires, status.Signer = s.config.Credential.Current().Expires, s.desk.Status()
-	status.Lineups, status.Moves = s.lineups()
-	if m := s.live.Now().Map; m.Version() > 0 {
-		status.Splits, _ = config.GroupMapOf(m) // the edge has read it before
-	}
+	status.Whereabouts = s.whereabouts()
 	status.Refusals, status.MQTTMissed = s.hub.Refusals.Counts(), s.mqtt.Misses()
 	status.MQTTConnections, status.MQTTRefusals, status.Kafka = s.mqtt.Connections(), s.mqtt.Refusals(), s.kafka.Stats()
 	for index := range s.live.Now().Set {
 		status.add(index, s.groupStatus(index))
-		status.Histories = append(status.Histories, s.links()[index].History())
 	}
 	if len(status.Groups) == 1 {
 		status.Groups = nil
@@ -198,6 +189,18 @@ func metrics(s Status) []telemetry.Metric {
 		telemetry.Counter("edge_handshakes_resumed_total", "Resumed TLS handshakes.", s.ResumedHandshakes),
 		telemetry.Counter("edge_handshakes_failed_total", "TLS handshakes that failed, stalled ones included.", s.FailedHandshakes),
 	}...)
+}
+
+func (s *server) whereabouts() (w admin.Whereabouts) {
+	w.Lineups, w.Moves = s.lineups()
+	if m := s.live.Now().Map; m.Version() > 0 {
+		w.Splits, _ = config.GroupMapOf(m) // the edge has read it before
+	}
+	for _, group := range s.links() {
+		w.Histories = append(w.Histories, group.History())
+	}
+	w.Salvaged, _ = s.salvaged.Encode()
+	return w
 }
 
 func (s *server) lineups() (texts map[int]string, moves map[int][]config.Residence) {

@@ -26,6 +26,20 @@ func (c *call) status() error {
 	return nil
 }
 
+// groupsPath is served even before the edge has heard from a serving replica. An operator needs it most then, to find a group that waits for a start.
+const groupsPath = "/v1/admin/groups"
+
+func (c *call) whereGroupsAre() error {
+	if err := c.requireAdmin(); err != nil {
+		return err
+	}
+	if c.refusal != nil {
+		c.w.Header().Set("Connection", "close")
+	}
+	c.respond(http.StatusOK, c.door.Whereabouts())
+	return nil
+}
+
 func (c *call) throttled() error {
 	if err := c.requireAdmin(); err != nil {
 		return err

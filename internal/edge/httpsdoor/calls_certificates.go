@@ -14,6 +14,7 @@ import (
 
 	"github.com/smallstep/pkcs7"
 
+	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/signing"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -37,6 +38,9 @@ var errOnlyEnrols = &wire.Error{Code: wire.CodeForbidden, Text: "a factory's cer
 func (c *caller) refusalOf(r *http.Request) error {
 	if errors.Is(c.refusal, errOnlyEnrols) && strings.HasPrefix(r.URL.Path, estPath) {
 		return nil
+	}
+	if r.URL.Path == groupsPath && c.identity.Role == edge.Admin && c.refusal != nil && edge.Reason(c.refusal).Code == wire.CodeBusy {
+		return c.door.CheckRevoked(c.tls.ConnectionState())
 	}
 	return c.refusal
 }

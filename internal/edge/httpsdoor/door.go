@@ -41,8 +41,12 @@ type Door struct {
 	Patience time.Duration
 	// Status returns the answer to GET /v1/admin/status.
 	Status func() any
-	Own    *pki.Credential // the edge's
-	Desk   *signing.Desk
+	// Whereabouts returns the answer at groupsPath.
+	Whereabouts func() any
+	// CheckRevoked refuses a client whose revocation the edge knows of, though no group may serve yet.
+	CheckRevoked func(tls.ConnectionState) error
+	Own          *pki.Credential // the edge's
+	Desk         *signing.Desk
 	// Unshown gives renewal.UsesPage.Unshown.
 	Unshown func(within time.Duration) bool
 	// ReplicasOf returns those of a group.

@@ -60,6 +60,7 @@ var allRoutes = []route{
 	{http.MethodPost, "/v1/gateways/silent", []string{"for"}, (*call).silentGateways},
 	{http.MethodGet, "/v1/gateways/tag", []string{"name", "tag"}, (*call).storedTag},
 	{http.MethodGet, "/v1/admin/status", nil, (*call).status},
+	{http.MethodGet, groupsPath, nil, (*call).whereGroupsAre},
 	{http.MethodGet, "/v1/admin/throttled", nil, (*call).throttled},
 	{http.MethodGet, refusals.HistoryPath, []string{"name"}, (*call).latestRefusals},
 	{http.MethodGet, refusals.RefusedPath, nil, ranking((*refusals.Book).Refused)},

@@ -12,6 +12,7 @@ import (
 	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/salvaged"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -24,7 +25,8 @@ func TestAnEdgeSetsAsideAMoveThatTheClusterLostAndCalledOff(t *testing.T) {
 	}
 	var dialled []string
 	l := &link{lineup: &lineup{book: book}, Links: &Links{
-		hub: hub.New(edge.Config{Replicas: 3}, slog.New(slog.DiscardHandler)), hosts: new(Hosts),
+		Salvaged: salvaged.New(nil),
+		hub:      hub.New(edge.Config{Replicas: 3}, slog.New(slog.DiscardHandler)), hosts: new(Hosts),
 		dial: func(_ context.Context, _, address string) (net.Conn, error) {
 			dialled = append(dialled, address)
 			return nil, errors.New("nothing answers")

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/salvaged"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/lineup"
@@ -64,12 +65,25 @@ func ServingWithin(ctx context.Context, c config.Cluster, patience time.Duration
 	if err != nil {
 		return c // a command that needs it reports that
 	}
+	stated := salvaged.New(credential)
+	awaitEdges := askEdgesOfSalvages(ctx, c, credential, patience, stated)
+	serving := servingGroups(ctx, c, credential, patience, stated)
+	awaitEdges()
+	// A history that a salvage has replaced is never the answer, though it serves and the later one does not.
+	if !slices.Equal(withStatedHistories(serving, stated).Histories(), serving.Histories()) {
+		return servingGroups(ctx, withStatedHistories(c.WithSplits(serving.GroupMap()), stated), credential, patience, stated)
+	}
+	return serving
+}
+
+// servingGroups asks the nodes of the histories that a file has, and adds what they know of salvages to a book.
+func servingGroups(ctx context.Context, c config.Cluster, credential *pki.Credential, patience time.Duration, stated *salvaged.Book) config.Cluster {
 	// Each round asks the groups that the last one has found.
 	for asked := 0; asked < c.GroupCount(); {
 		found := make([]*finding, c.GroupCount()-asked)
 		var asking sync.WaitGroup
 		for i := range found {
-			asking.Go(func() { found[i] = find(ctx, c, asked+i, credential, patience) })
+			asking.Go(func() { found[i] = find(ctx, c, asked+i, credential, patience, stated) })
 		}
 		asking.Wait()
 		for _, f := range found {
@@ -85,16 +99,10 @@ func ServingWithin(ctx context.Context, c config.Cluster, patience time.Duration
 	return c
 }
 
-// edgeNews is the part of an edge's status that says where the groups are.
-type edgeNews struct {
-	Lineups map[int]string
-	Moves   map[int][]config.Residence
-	Splits  config.GroupMap
-}
-
 // A finding is what the nodes say of one group.
 type finding struct {
-	patience time.Duration // for each answer
+	patience time.Duration  // for each answer
+	stated   *salvaged.Book // is told all that the nodes know of salvages
 
 	history config.ID
 	later   atomic.Pointer[config.ID] // a history after that, for which a replica has a certificate
@@ -105,14 +113,14 @@ type finding struct {
 }
 
 // find asks about one group. If another folder has salvaged that, and the new history serves, the finding is of that one.
-func find(ctx context.Context, c config.Cluster, group int, credential *pki.Credential, patience time.Duration) *finding {
-	f := &finding{patience: patience, history: c.History(group)}
+func find(ctx context.Context, c config.Cluster, group int, credential *pki.Credential, patience time.Duration, stated *salvaged.Book) *finding {
+	f := &finding{patience: patience, stated: stated, history: c.History(group)}
 	f.lineup = f.seek(ctx, c, group, credential)
 	if later := f.later.Load(); later != nil && !f.serves {
 		if c = c.WithSplits(f.splits); c.GroupCount() > 1 {
-			if salvaged := find(ctx, c.WithHistory(group, *later), group, credential, patience); salvaged.serves {
-				salvaged.hear(f.splits)
-				return salvaged
+			if next := find(ctx, c.WithHistory(group, *later), group, credential, patience, stated); next.serves {
+				next.hear(f.splits)
+				return next
 			}
 		}
 	}
@@ -157,7 +165,7 @@ func (f *finding) hearMoves(lineup int, moves []config.Residence) {
 
 // ServingLineup returns the lineup that serves one group.
 func ServingLineup(ctx context.Context, c config.Cluster, group int, credential *pki.Credential) config.Lineup {
-	return (&finding{patience: peekTimeout}).seek(ctx, c, group, credential)
+	return (&finding{patience: peekTimeout, stated: salvaged.New(credential)}).seek(ctx, c, group, credential)
 }
 
 func (f *finding) seek(ctx context.Context, c config.Cluster, group int, credential *pki.Credential) config.Lineup {
@@ -177,7 +185,7 @@ func (f *finding) seek(ctx context.Context, c config.Cluster, group int, credent
 	// The replicas that the file lists may have retired and gone, or been replaced without knowing it. An edge's word counts only if replicas bear it out.
 	edges := newNodes(credential.ClientTLS(pki.RoleEdge), c.HTTPSAddresses())
 	defer edges.http.CloseIdleConnections()
-	borneOut := func(e edgeNews) bool {
+	borneOut := func(e Whereabouts) bool {
 		told, news := e.lineupAfter(l, group)
 		if news {
 			told, news = f.followLineups(ctx, n, []config.Lineup{told})
@@ -187,7 +195,11 @@ func (f *finding) seek(ctx context.Context, c config.Cluster, group int, credent
 		}
 		return news
 	}
-	for _, a := range askAll[edgeNews](ctx, edges, f.patience, EdgeStatusPath, nil) {
+	news := askWhereabouts(ctx, edges, f.patience)
+	for _, a := range news {
+		_ = f.stated.Learn(a.Value.Salvaged) // what proves nothing is left out
+	}
+	for _, a := range news {
 		seated.learn(a.Value.Moves[group])
 		if f.hear(a.Value.Splits); borneOut(a.Value) {
 			return l
@@ -203,7 +215,7 @@ func (f *finding) seek(ctx context.Context, c config.Cluster, group int, credent
 	told := slices.DeleteFunc(askAll[Status](ctx, spares, f.patience, pathStatus, nil), func(a Answer[Status]) bool { return a.Value.Lineups.Own != l.Number })
 	seated.learnFromSpares(told, len(l.Replicas))
 	for _, a := range told {
-		if borneOut(edgeNews{Moves: map[int][]config.Residence{group: a.Value.Moves}}) {
+		if borneOut(Whereabouts{Moves: map[int][]config.Residence{group: a.Value.Moves}}) {
 			break
 		}
 	}
@@ -211,7 +223,7 @@ func (f *finding) seek(ctx context.Context, c config.Cluster, group int, credent
 }
 
 // lineupAfter returns a group's replicas where the edge has them, and reports whether that is news to one who knows of a lineup.
-func (e edgeNews) lineupAfter(known config.Lineup, group int) (config.Lineup, bool) {
+func (e Whereabouts) lineupAfter(known config.Lineup, group int) (config.Lineup, bool) {
 	told, err := config.ParseLineup(e.Lineups[group])
 	if err != nil {
 		told = known
@@ -246,6 +258,7 @@ func (f *finding) followLineups(ctx context.Context, n nodes, known []config.Lin
 	for range asked {
 		a := <-answers
 		f.hear(a.Value.Splits.GroupMap)
+		_ = f.stated.Learn(a.Value.Salvaged) // what proves nothing is left out
 		s := a.Value.Lineups
 		if a.Err != nil || s.Own != a.of.Number {
 			continue

@@ -50,7 +50,7 @@ func RemakeGroup(c *config.Cluster, group int, fill func(next config.Cluster) er
 			return err
 		}
 		folder := next.ReplicaFile(place)
-		if c.MovedAt[c.ReplicaName(place)] != 0 { // other copies of this folder learn its host only from the nodes
+		if c.MovedAt[c.ReplicaName(place)] != 0 || isReaddressed(*c, place) { // other copies of this folder learn its host only from the nodes
 			folder.Moved = noteMove(&next, place, credential, 0)
 		}
 		if err := errors.Join(folder.Save(), noteMade(next, folder.Dir)); err != nil {

@@ -48,12 +48,17 @@ func Listeners(c config.Cluster, running Running) Running {
 // settings. Where those listen then says nothing of the new machines.
 func Readdressed(c config.Cluster) bool {
 	for place := range c.Replicas {
-		var r config.Replica
-		if _, index := c.Seat(place); r.Read(c.ReplicaDir(place)) == nil && index < len(r.Peers) && r.Peers[index] != c.Replicas[place].Peer {
+		if isReaddressed(c, place) {
 			return true
 		}
 	}
 	return false
+}
+
+func isReaddressed(c config.Cluster, place int) bool {
+	var r config.Replica
+	_, index := c.Seat(place)
+	return r.Read(c.ReplicaDir(place)) == nil && index < len(r.Peers) && r.Peers[index] != c.Replicas[place].Peer
 }
 
 // Adopt brings the cluster's folder up to the hosts' settings, so that copying a

@@ -250,4 +250,9 @@ const (
 	// The size limit.
 
 	LargestInterestsGoFirst Rule = 8 // when spared records do not fit, those of the prefixes and filters that hold the most are given up, and not all
+
+	// Histories. These are messages, which a node sends to any other that speaks the format.
+
+	SalvagedGroups Rule = 8 // edges and replicas pass on the proof that a group has a later history
+	SharedProofs   Rule = 8 // a replica tells its peers of any proof that their disks are old
 )

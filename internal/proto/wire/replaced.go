@@ -10,3 +10,12 @@ const TypeReplaced Type = 38
 func AppendReplaced(b, statement []byte) []byte {
 	return End(append(Begin(b, TypeReplaced), statement...), len(b))
 }
+
+// TypeSalvaged passes on, either way between an edge and a replica, the statements that groups have later histories.
+// Its body is what salvaged.Book encodes. A replica sends it before the [TypeBook] with which it answers a link's first ping.
+const TypeSalvaged Type = 161
+
+// AppendSalvaged appends that frame.
+func AppendSalvaged(b, statements []byte) []byte {
+	return End(append(Begin(b, TypeSalvaged), statements...), len(b))
+}

@@ -67,6 +67,18 @@ func (n Names) IsOf(histories ...config.ID) bool {
 	})
 }
 
+// AsHearsay returns what a successor may take from a file that is not known to be of its past. The operator may have put it there, since it is
+// an earlier successor's. So the consumers count, which can only keep records, but not the limits, and it shows nothing of the lost time.
+func (n Names) AsHearsay() Names {
+	hearsay := Names{Doubted: true}
+	for _, list := range n.Lists() {
+		if list.Partial, list.Facts = true, nil; len(list.List) > 0 {
+			hearsay.Unfinished = append(hearsay.Unfinished, list)
+		}
+	}
+	return hearsay
+}
+
 // Changed returns a commit number that changes whenever any of the Lists does.
 func (n Names) Changed() wire.Commit {
 	if last := len(n.Unfinished) - 1; last >= 0 {

@@ -1,6 +1,7 @@
 package replicaserver
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -104,6 +105,9 @@ func (c *carrier) receive(signed []byte) error {
 		return fmt.Errorf("%s is no replica of group %d", signer.Name, m.From)
 	case s.revocations.revoked(signer) || s.node.Revocations().Covers(pki.LineupName(signer.Group, signer.Lineup), signer.Issued) || s.healer.disowns(signer):
 		return fmt.Errorf("%s: %w", signer.Name, errRevoked)
+	}
+	if err := s.salvaged.Check(m.From, cmp.Or(signer.Group.ID, signer.Cluster)); err != nil {
+		return err
 	}
 	var answered bool
 	if s.enter(func() { m, answered = c.courier.Receive(m) }); answered {

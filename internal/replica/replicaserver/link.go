@@ -81,7 +81,7 @@ func (s *server) readLink(c *conn, out *sendQueue, edge *replica.Edge, relieved 
 	var frame wire.Frame
 	var request replica.Request
 	var backlogged bool
-	bookSent := -1
+	bookSent, salvagesSent := -1, 0
 	look := func() { backlogged = edge.Backlogged() }
 	receive := func() {
 		err = s.node.Receive(edge, &request)
@@ -96,6 +96,7 @@ func (s *server) readLink(c *conn, out *sendQueue, edge *replica.Edge, relieved 
 			if err = ping.Decode(frame.Body()); err == nil {
 				c.socket.LimitSilence(linkSilence)
 				s.enter(func() { s.node.Ping(edge, wire.Commit(ping.Token)) })
+				s.tellOfSalvages(c, out, &salvagesSent)
 				s.tellMoves(out, &bookSent)
 			}
 			continue
@@ -123,6 +124,9 @@ func (s *server) readLink(c *conn, out *sendQueue, edge *replica.Edge, relieved 
 			continue
 		}
 		switch frame.Type() {
+		case wire.TypeSalvaged:
+			s.hearOfSalvages(frame.Body())
+			continue
 		case wire.TypeKafkaHello:
 			err = s.answerKafkaHello(out, frame)
 			continue

@@ -146,7 +146,7 @@ func (s *server) unsavedNames() (next past.Names, due bool) {
 		return next, false // or be doing that
 	}
 	if !saved.IsOf(next.History, lineage.History.Parent) {
-		saved = past.Names{}
+		saved = saved.AsHearsay()
 	}
 	next.List = slices.DeleteFunc(next.List, func(n broker.MadeName) bool { return n.Made <= lineage.History.Shared })
 	return next.Trimmed().Beside(saved)

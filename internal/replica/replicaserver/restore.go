@@ -110,7 +110,7 @@ func (b backend) LostNames(context.Context) (admin.LostNames, error) {
 	}
 	return served(b, func(state *broker.Broker) admin.LostNames {
 		if !saved.IsOf(b.config.History(), state.Lineage().History.Parent) {
-			return admin.LostNames{Doubted: true}
+			saved = saved.AsHearsay()
 		}
 		return lostNames(saved, state)
 	})

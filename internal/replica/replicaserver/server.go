@@ -27,6 +27,7 @@ import (
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/salvaged"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/replica"
@@ -85,6 +86,7 @@ type server struct {
 	pool        *pool
 	peers       []peer
 	book        *config.Book // where they are
+	salvaged    *salvaged.Book
 	source      moving.Source
 	revocations revocations
 	carrier     *carrier
@@ -134,6 +136,10 @@ func runOnce(ctx context.Context, cfg config.Replica, options Options) error {
 	if err := checkReplaced(cfg); errors.Is(err, ErrClusterReplaced) {
 		return err
 	}
+	salvages, err := openSalvaged(cfg, options)
+	if err != nil {
+		return err
+	}
 	book, err := cfg.OpenBook()
 	if err != nil {
 		return err
@@ -153,6 +159,7 @@ func runOnce(ctx context.Context, cfg config.Replica, options Options) error {
 	}
 	s, timings := newServer(cfg, options), newLaneTimings()
 	s.book, s.revocations.list, s.successor = book, revoked, successor
+	s.salvaged = salvages
 	life, halt := context.WithCancelCause(context.WithoutCancel(ctx))
 	s.halt, s.halted = halt, life.Done()
 	s.running.Go(func() { halt(admin.Serve(life, operators, cfg.Credential, backend{s}, s.log)) })
@@ -324,6 +331,7 @@ func (s *server) start(ctx context.Context, l listeners) {
 	s.running.Go(func() { s.watchRegister(ctx) })
 	s.running.Go(func() { s.savePast(ctx) })
 	s.running.Go(func() { s.watchStatement(ctx) })
+	s.running.Go(func() { s.keepSalvaged(ctx) })
 	s.running.Go(func() { s.saveNames(ctx) })
 	s.running.Go(func() { s.mendLog(ctx) })
 	s.running.Go(func() { s.dismissParents(ctx) })

@@ -76,6 +76,7 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 	s.Moves = b.book.Moves() // after the plans, so that a move which ends meanwhile is in one of the two
 	s.Register = registry.RegisterMark(stats.Register)
 	describeHistory(&s, &node, viewTable)
+	s.Salvaged, _ = b.salvaged.Encode()
 	b.describeLineups(&s)
 	b.describeBackups(&s)
 	b.describeArchive(&s)
