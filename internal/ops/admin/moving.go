@@ -46,14 +46,18 @@ func (h *home) setUnmoved(unmoved bool) {
 	h.unmoved = unmoved
 }
 
-// learnMoves follows the replicas that have moved since the cluster's file was copied.
+// learnMoves follows the replicas that have moved since the cluster's file was copied, or have finished a move that it has.
+// The old machine of either has been shut out, and is no longer asked.
 func (c *Client) learnMoves(moves []config.Residence) {
 	c.seats.learn(moves)
 	for i, at := range moves[:min(len(moves), len(c.replicas.homes))] {
 		h := c.replicas.homes[i]
 		h.mu.Lock()
-		if at.Since > h.since && at.Admin != "" {
-			h.address, h.since, h.former = at.Admin, at.Since, ""
+		if (at.Since > h.since || at.Since == h.since && h.former != "") && at.Admin != "" {
+			if at.Since > h.since { // otherwise the file may have been edited since
+				h.address = at.Admin
+			}
+			h.since, h.former = at.Since, ""
 			c.moves.Add(1)
 		}
 		h.mu.Unlock()
