@@ -156,6 +156,33 @@ func TestABackupThatHasTheLostHistoryStopsARolledBackCluster(t *testing.T) {
 	c.restoreFrom(store).expectConsumed("t", lost...)
 }
 
+// The operator starts without the one current disk. The edge has restarted, so only that replica knows better.
+func TestAReplicaThatHasTheLostHistoryStopsTheCluster(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1, Dir: t.TempDir(), OnCrash: func(local.Crash) {}})
+	old, current := c.Replicas[:2], c.Replicas[2]
+	c.agree()
+	copies := []local.DiskCopy{c.copyDisk(old[0]), c.copyDisk(old[1])}
+	lost := c.store("lost", 3)
+	c.command(argv("status --wait --timeout 50s")) // after which each disk knows those to be committed
+	c.must(c.Edges[0].Kill(), c.EachReplica((*local.Replica).Kill))
+	for i, r := range old {
+		c.must(r.RestoreDisk(copies[i]), past.MarkOriginal(r.Data), r.Start())
+	}
+	c.eventually("the cluster starts", func() error { _, err := c.tryCommand("start", "--without", "2"); return err })
+
+	c.must(current.Start())
+	code, err := current.Wait(c.ctx())
+	if c.must(err); code != 3 {
+		t.Fatalf("the current replica exited with %d:\n%s", code, current.LogTail())
+	}
+	c.expectStopped("another replica")
+
+	_, err = c.Salvage(c.ctx(), current, "--replace-parent")
+	c.must(err)
+	c.ready()
+	c.expectConsumed("t", lost...)
+}
+
 // The rolled-back replicas have higher commit numbers than the lost time, and older names.
 func TestTheNamesOfARolledBackClusterDoNotPassForTheNewest(t *testing.T) {
 	c, store := start(t, local.Options{Replicas: 3, Edges: 1, Dir: t.TempDir()}), t.TempDir()

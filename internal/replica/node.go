@@ -146,6 +146,7 @@ type Node struct {
 	budget    diskUse
 	counts    Counts
 	history   History
+	witness   witness
 	checker   logChecker
 	archivist *archivist
 	revoked   RevocationFeed
@@ -197,10 +198,19 @@ func New(config Config, host Host, disk Disk, found vsr.Recovered) *Node {
 }
 
 // Err returns why the node has stopped, or nil.
-func (n *Node) Err() error { return n.vsr.Err() }
+func (n *Node) Err() error {
+	if fork := n.fork(); fork != nil {
+		return n.witness.outcome(fork)
+	}
+	return n.vsr.Err()
+}
 
 // Tick moves the timers.
 func (n *Node) Tick() {
+	if n.fork() != nil {
+		n.testify()
+		return
+	}
 	n.clock.Tick()
 	n.vsr.Tick()
 	n.watchDisk()
@@ -218,7 +228,13 @@ func (n *Node) Tick() {
 
 // Step handles a message from another replica.
 func (n *Node) Step(from int, m vsr.Message) {
-	n.vsr.Step(from, m)
+	if n.fork() != nil {
+		n.witness.hear(n.host.Now(), m)
+	} else if contradiction, ok := m.(*vsr.Contradiction); ok {
+		n.hearContradiction(from, contradiction)
+	} else {
+		n.vsr.Step(from, m)
+	}
 	n.proceed()
 }
 

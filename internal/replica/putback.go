@@ -9,12 +9,13 @@ import (
 
 // Old disks look like those of a power cut, but they may have lost acknowledged writes, names and holds.
 // A group whose disks may be old does not try to repair itself. It stops until an operator
-// confirms them, or takes it back in time with package salvage. There are two causes:
+// confirms them, or takes it back in time with package salvage. There are three causes:
 //
 //   - The host says that the disk is a copy. It then counts as a damaged one in a cold start, so
 //     a group with a majority of such disks does not start.
 //   - An edge or a backup has heard of a commit number that the log has skipped. The primary logs that, and no
 //     replica serves. A client's number would not do, since it may be made up.
+//   - A replica has a committed entry that the log lacks. The primary logs that too: see witness.go.
 
 // A History is what a node knows, beyond its log, of whether that log is the one that clients have seen.
 type History struct {
@@ -53,6 +54,16 @@ func (h *History) hear(number wire.Commit) {
 	}
 }
 
+// proofBeyondLog stands for a committed number that the log has yet to reach, since it can record only one below its own.
+// The lost history passed the end of the last skip too.
+func (h *History) proofBeyondLog() broker.PutBack {
+	skips := h.log.skips
+	if len(skips) == 0 {
+		return broker.PutBack{}
+	}
+	return broker.PutBack{Shared: skips[len(skips)-1].Sure(), Seen: skips[len(skips)-1].To}
+}
+
 // putBack returns the proof that stops this replica, or zero.
 func (h *History) putBack() broker.PutBack {
 	l := &h.log.lineage
@@ -70,6 +81,7 @@ func (n *Node) serving() bool {
 // watchDisks runs after each event.
 func (n *Node) watchDisks() {
 	n.history.copied = n.history.copied && !n.vsr.Serving()
+	n.testify()
 	t := n.term
 	if proof := n.history.putBack(); t != nil && proof.Seen > t.putBack && n.applied.lineage.PutBack.Seen == 0 {
 		t.putBack = proof.Seen
@@ -80,9 +92,8 @@ func (n *Node) watchDisks() {
 // HearFromBackup takes a commit number that a backup has copied from this history. The node must have
 // confirmed, since the backup asked, that it leads. Its log then has all that was ever committed, unless the disks are old.
 func (n *Node) HearFromBackup(number wire.Commit) {
-	if skips := n.applied.skips; len(skips) > 0 && number > n.vsr.Status().LastNumber {
-		last := skips[len(skips)-1] // the lost history passed its end too, and the log can record only a number below its own
-		n.history.proof = broker.PutBack{Shared: last.Sure(), Seen: last.To}
+	if number > n.vsr.Status().LastNumber {
+		n.history.proof = n.history.proofBeyondLog()
 	}
 	n.history.hear(number)
 	if number != 0 {

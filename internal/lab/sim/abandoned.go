@@ -20,6 +20,9 @@ type restoring struct {
 	staggered bool // one restored replica starts before the last of the old ones has stopped
 	absent    bool // one is left out, and returns on its own disk, which it must keep
 	copied    bool // files are copied, so the replicas can tell; otherwise whole machines are put back
+	// sidelong says that the primary can get proof of old disks only from its peers. All edges restart but one, which reaches only backups.
+	// With an absent replica that edge restarts too.
+	sidelong bool
 
 	retention bool // the log is trimmed beyond the fork before that
 	again     bool // and there is a second cold start
@@ -128,6 +131,9 @@ func (w *World) bringBack(absent *machine, how restoring) {
 
 // reportsFork reports whether an error is the right end for this run.
 func (m *machine) reportsFork(err error) bool { return m.abandoned && errors.Is(err, vsr.ErrDiverged) }
+
+// goesUnheeded reports whether an error ends the run of an abandoned replica whose peers have not answered its proof.
+func (m *machine) goesUnheeded(err error) bool { return m.abandoned && errors.Is(err, vsr.ErrReopen) }
 
 // checkRetained requires that the disk of a replica which serves, and says that it is whole, could be salvaged.
 // So it holds one linked log, back to its own state's floor.

@@ -17,7 +17,11 @@ import (
 func restoreAfter(t *testing.T, how restoring, meanwhile func(w *World)) {
 	t.Helper()
 	var trace strings.Builder
-	w := newWorld(rand.New(rand.NewPCG(1, 2)), calmPlan(), &trace)
+	p := calmPlan()
+	if how.sidelong {
+		p.Edges = 2 // a primary that no edge reaches gives way
+	}
+	w := newWorld(rand.New(rand.NewPCG(1, 2)), p, &trace)
 	w.guard(func() {
 		w.start()
 		w.put()

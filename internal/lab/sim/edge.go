@@ -31,6 +31,8 @@ type edgeHost struct {
 	blockedFrom *machine
 	// cutFrom, if set, is a replica to which it can make no new link.
 	cutFrom *machine
+	// onlyBackups keeps it from making a link to any replica but the backups of a primary.
+	onlyBackups bool
 	// pathFault, if set, loses packets on its ways to the replicas.
 	pathFault *pathFault
 	desk      desk

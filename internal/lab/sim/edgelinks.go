@@ -136,6 +136,9 @@ func (e *edgeHost) dialIn(s *linkSet, i int) {
 }
 
 func (e *edgeHost) reaches(m *machine) bool {
+	if primary := e.w.primary; e.onlyBackups && (primary() == nil || primary() == m) {
+		return false
+	}
 	cut := e.strandedWith != nil && e.strandedWith.index != m.index || e.cutFrom == m
 	return (!cut || e.w.healed) && e != e.w.enduring.cutEdge
 }

@@ -34,9 +34,13 @@ func TestASalvagedClusterWithholdsCommandsUntilItIsTold(t *testing.T) {
 
 func TestAClusterThatWasPutBackStops(t *testing.T) {
 	t.Parallel()
-	for path, how := range map[string]restoring{"stopped on copies": {copied: true}, "stopped by an edge": {}} {
+	for path, how := range map[string]restoring{
+		"stopped on copies": {copied: true}, "stopped by an edge": {},
+		"stopped by an edge that reaches only backups": {sidelong: true}, "stopped by a replica": {sidelong: true, absent: true},
+	} {
 		restoreAfter(t, how, func(w *World) {
 			w.put()
+			w.churn(3) // so that each disk knows the write to be committed
 			w.cleanups = append(w.cleanups, func() {
 				if w.Paths[path] == 0 {
 					t.Errorf("%+v did not reach %q", how, path)

@@ -208,6 +208,11 @@ func (m *machine) stopped(err error) {
 		m.crash(false)
 		return
 	}
+	if m.goesUnheeded(err) {
+		m.crash(false)
+		m.start()
+		return
+	}
 	if m.miscounts && errors.As(err, new(*vsr.SizeError)) {
 		m.w.count("wrong size refused", 1)
 		m.reconfigure(false)

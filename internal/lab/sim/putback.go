@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -9,7 +10,7 @@ import (
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
-// This file is promise O14: a group stops if most of its disks are copies, or an edge proves them
+// This file is promise O14: a group stops if most of its disks are copies, or an edge or a replica proves them
 // old, and goes on once an operator has confirmed them. Any other stop shows as a lack of progress.
 
 // moveDisks stops every replica, and starts it on a copy of its disk. That loses nothing, so the oracle goes on.
@@ -65,12 +66,7 @@ func (w *World) requireStop(heard wire.Commit, complete bool) {
 	if !skips.Holds(heard) {
 		return // a wrong clock has put the new numbers below the lost ones, or no edge knew of any
 	}
-	serving := func() string {
-		if slices.ContainsFunc(w.machines, func(m *machine) bool { return !m.dead && !m.abandoned && m.node.Status().Serving }) {
-			return "O14: a replica serves, though an edge has heard of a number that its log has lost"
-		}
-		return ""
-	}
+	serving := func() string { return w.servesDespite("an edge has heard of a number that its log has lost") }
 	w.await(healLimit, serving)
 	if complete { // the stop outlasts the edges and the replicas that knew its cause
 		w.runFor(time.Second)
@@ -84,4 +80,38 @@ func (w *World) requireStop(heard wire.Commit, complete bool) {
 		w.failf("%s", serving())
 	}
 	w.count("stopped by an edge", 1)
+	if w.edges[0].onlyBackups {
+		w.count("stopped by an edge that reaches only backups", 1)
+	}
+}
+
+// servesDespite returns a complaint if any replica of the history that remains serves.
+func (w *World) servesDespite(proof string) string {
+	if slices.ContainsFunc(w.machines, func(m *machine) bool { return !m.dead && !m.abandoned && m.node.Status().Serving }) {
+		return "O14: a replica serves, though " + proof
+	}
+	return ""
+}
+
+// requireStopBy starts a replica whose committed log the group lacks. By the time that it gives up, the group must have stopped for good.
+func (w *World) requireStopBy(witness *machine) {
+	witness.start()
+	w.await(healLimit, func() string {
+		if witness.dead {
+			return ""
+		}
+		return fmt.Sprintf("O7: replica %d is of an abandoned history, and has not stopped", witness.index)
+	})
+	for _, m := range w.machines {
+		if m != witness {
+			m.crash(true)
+			m.start()
+		}
+	}
+	w.startAround(witness)
+	w.runFor(2 * time.Second)
+	if complaint := w.servesDespite("a replica had a committed entry that its log has lost"); complaint != "" {
+		w.failf("%s", complaint)
+	}
+	w.count("stopped by a replica", 1)
 }

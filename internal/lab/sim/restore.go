@@ -73,6 +73,7 @@ func (w *World) restoreAll() {
 	how := pick(w.rand, salvage, salvage, restoring{}, restoring{staggered: true},
 		restoring{absent: true, retention: w.chance(0.5), again: w.chance(0.5), powerCut: w.chance(0.5)})
 	how.copied = w.chance(0.5)
+	how.sidelong = !how.salvage && !how.staggered && !how.copied && w.chance(0.5)
 	w.restore(how)
 }
 
@@ -124,12 +125,16 @@ func (w *World) restore(how restoring) {
 	w.oracle.credentials, w.oracle.writes, w.oracle.salvaged = old.credentials, old.writes, how.salvage
 	w.oracle.revokedSinceRestore = map[string]uint64{}
 	var heard wire.Commit
-	for _, e := range w.edges {
+	for i, e := range w.edges {
 		e.strandedWith = nil
 		e.proc.resume()
+		if how.sidelong && (how.absent || i > 0) {
+			e.crash()
+		}
 		if e.proc.dead {
 			e.start()
 		}
+		e.onlyBackups = how.sidelong && !how.absent && i == 0
 		heard = max(heard, e.core.Uplink.Heard())
 	}
 	if back != nil {
@@ -174,6 +179,12 @@ func (w *World) startOnOldDisks(how restoring, absent *machine, heard wire.Commi
 	}
 	if !how.copied { // or else a late confirmation of the copies may cover the edge's number too
 		w.requireStop(heard, absent == nil)
+	}
+	if how.sidelong && how.absent {
+		w.requireStopBy(absent)
+	}
+	for _, e := range w.edges {
+		e.onlyBackups = false
 	}
 	w.confirmUntil(func() bool { return false })
 }

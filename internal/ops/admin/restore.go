@@ -163,7 +163,7 @@ func (o Overview) DoubtsDisks() string {
 	unsound := 0
 	for _, r := range o.Replicas {
 		if p := r.PutBack; p != nil {
-			return fmt.Sprintf("it has started from disks that end at commit %d, and a backup or an edge has seen commit %d, which they lack", p.SharedThrough, p.Seen)
+			return fmt.Sprintf("it has started from disks that end at commit %d, and another replica, a backup or an edge has seen commit %d, which they lack", p.SharedThrough, p.Seen)
 		}
 		if r.OnCopy || r.Absent() || r.KnownToLack() && !r.Opening {
 			unsound++

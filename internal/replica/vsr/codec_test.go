@@ -61,11 +61,14 @@ func samplesOf7() []Message {
 	}
 }
 
+// samplesOf8 have what version 8 adds.
+func samplesOf8() []Message { return []Message{&Contradiction{Seen: 1, View: 2}, &Heeded{}} }
+
 func flat(m Message) []byte { return bytes.Join(Encode(m, MessageVersion), nil) }
 
 // Version 7 is what release 0.7.0 speaks.
 func TestMessagesKeepTheirBytes(t *testing.T) {
-	for version, messages := range map[uint8][]Message{7: slices.Concat(samples(), newerSamples(), samplesOf7())} {
+	for version, messages := range map[uint8][]Message{7: slices.Concat(samples(), newerSamples(), samplesOf7()), 8: samplesOf8()} {
 		var got strings.Builder
 		for _, m := range messages {
 			b := bytes.Join(Encode(m, version), nil)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -175,6 +176,21 @@ func TestReplicaThatWasLeftOutStopsIfTheClusterLostACommittedEntry(t *testing.T)
 			c.do("crash r1; damage r1 lost") // which fails unless the entry is still there
 		})
 	}
+}
+
+// Three disks go back to the time of a fence, which is more than the group tolerates. The two that have the later entry connect last.
+func TestColdStartGivesExcusedReplicasTimeToConnect(t *testing.T) {
+	c := newCluster(t)
+	c.do("start r0 r1 r2 r3 r4; wait 100ms")
+	c.primary().Mark(uint8(wire.LatestFormat), 0) // which has fences
+	c.do("propose first; wait 50ms; crash r3 r4; wait 12s")
+	if c.primary().Head().Excused.Len() != 2 {
+		t.Fatal("nobody was excused")
+	}
+	c.do("crash r0 r1 r2; copy-disk r0; copy-disk r1; copy-disk r2")
+	c.do("start r0 r1 r2 r3 r4; wait 1s; propose second; wait 50ms; crash r0 r1 r2; restore-disk r0; restore-disk r1; restore-disk r2")
+	c.do("isolate r3 r4; start r0 r1 r2; wait 1500ms; isolate; wait 3s")
+	c.expectApplied("first second", 0, 1, 2, 3, 4)
 }
 
 // A machine is frozen and replaced, and wakes up once its successor's admission is committed.

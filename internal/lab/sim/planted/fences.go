@@ -45,7 +45,7 @@ var fenceBugs = []bug{
 
 const forgetting = "internal/replica/vsr/forgetting.go"
 
-// The simulator cannot copy a node's memory.
+// The simulator cannot copy a node's memory, and puts no more disks back beside a fence than a group tolerates.
 var forgettingBugs = map[bug][]string{
 	{"forgetting: only a beat's number shows a snapshot", forgetting, " || m.Promised.Before(known.Promised))", ")"}: unitTest(
 		"replica/vsr", "TestAMachineThatIsPutBackWithItsMemory"),
@@ -55,4 +55,6 @@ var forgettingBugs = map[bug][]string{
 		"replica/vsr", "TestAVoteCountsForNothing"),
 	{"forgetting: a late beat ends a run", forgetting, " || !r.pulse.last.isBehind(m) {", " {"}: unitTest(
 		"replica/vsr", "TestALateBeatEndsNoRun"),
+	{"fence: a cold start gives the excused no time to connect", absence, "return r.now < w.ends", "return false"}: unitTest(
+		"replica/vsr", "TestColdStartGivesExcusedReplicasTimeToConnect"),
 }

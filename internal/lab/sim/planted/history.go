@@ -4,6 +4,8 @@ const vsrDir, storeChain = "internal/replica/vsr/", "internal/replica/store/chai
 
 const putBack, lineage, withheld = "internal/replica/putback.go", "internal/replica/broker/history.go", "internal/edge/reads/withheld.go"
 
+const witness = "internal/replica/witness.go"
+
 var historyBugs = []bug{
 	{"history: old entries wait for room that nobody has", vsrDir + "room.go", "primary != nil && r.hasMoreRoom(r.cfg.primaryOf(r.meta.View))", "(primary == nil || primary.Boot != 0)"},
 	{"history: the scrub reads the cache", vsrDir + "scrub.go", "s.disk.Reread(", "s.disk.Read("},
@@ -13,6 +15,9 @@ var historyBugs = []bug{
 	{"history: a salvage shares a deposed primary's numbers", "internal/ops/salvage/transplant.go", "e.Op <= found.Head.Commit", "true"},
 	{"history: a cold start relies on copies", vsrDir + "membership.go", "r.cfg.Copied == nil || !r.cfg.Copied()", "true"},
 	{"history: an edge's proof stops nothing", putBack, "found && number > h.proof.Seen", "found && false"},
+	{"history: a backup keeps an edge's proof to itself", witness, "m.Seen = n.history.putBack().Seen", "m.Seen = 0"},
+	{"history: a replica with a lost entry just exits", witness, "case w.heeded:", "case true:"},
+	{"history: a replica is heeded before the stop is logged", witness, "(l.PutBack.Seen != 0 || proof.Seen", "(l != nil || proof.Seen"},
 	{"history: a stop is not logged", putBack, "proof.Seen > t.putBack", "false"},
 	{"history: a confirmation is not logged", putBack, "t == nil || !stopped", "t == nil || stopped || !stopped"},
 	{"history: an unfinished restore releases records", "internal/replica/lineage/lineage.go", "func (l *Summary) Frozen() bool { return l.Unfinished || l.PutBack.Seen != 0 }", "func (l *Summary) Frozen() bool { return l.PutBack.Seen != 0 }"},
