@@ -21,6 +21,31 @@ func TestAnOperatorIsToldThatTheClusterIsTooOld(t *testing.T) {
 	c.commandFails(listOf("backup", "--to", t.TempDir(), "--timeout", "3s"), wire.TooOld)
 }
 
+// The last release serves the format before its own for as long as one old replica holds it there.
+func TestAnOperatorIsToldOfAnUnfinishedUpgradeToTheLastRelease(t *testing.T) {
+	c, last := buildRelease(t, releases.Format6).startAs(t, smallCluster), buildRelease(t, releases.Format7)
+	for _, n := range c.allNodes()[1:] {
+		n.Command[0] = last.binary
+		c.must(n.Kill(), n.Start())
+		c.ready()
+	}
+	c.must(c.Replicas[0].Kill())
+	c.commandFails(argv("limits --sessions 77 --timeout 50s"), wire.TooOld)
+}
+
+func TestABackupThatIsTooOldStopsAndItsStoreGoesOn(t *testing.T) {
+	release, to := buildRelease(t, releases.Format6), t.TempDir()
+	c := release.startAs(t, smallCluster)
+	before := c.store("before", 3)
+	release.run(c, "backup", "--to", to, "--timeout", "50s")
+	c.upgradeWithAStop()
+	after := c.store("after", 3)
+	expectRefusal(t, listOf(release.binary, "backup", "--to", to, "--timeout", "5s", "--dir", c.Dir), "so upgrade it")
+	c.command(listOf("backup", "--to", to, "--timeout", "50s"))
+	expectRefusal(t, listOf(release.binary, "consume", "t", "--from", to), "so upgrade it")
+	c.restoreFrom(to).expectSorted("t", before, after)
+}
+
 func TestNodesThatAreTooOldAreRefusedByName(t *testing.T) {
 	release := buildRelease(t, releases.Format6)
 	c := release.startAs(t, smallCluster)

@@ -16,10 +16,9 @@ var defaultCommands = []string{"commands/"}
 
 // A fleetRequest is the part of a Request that only one about a fleet command has.
 type fleetRequest struct {
-	topics string      // of a part, a prefix of them all
-	denial string      // why its sender may not make it, or ""
-	format wire.Format // that it needs
-	flow   uint64      // of its wake-ups
+	topics string // of a part, a prefix of them all
+	denial string // why its sender may not make it, or ""
+	flow   uint64 // of its wake-ups
 }
 
 // SetFleet makes r a request about a fleet command.
@@ -36,7 +35,7 @@ func (r *Request) parseFleet(id *Identity) error {
 	}
 	r.summary = summary{kind: wire.KindFleet, id: m.Token, bulk: m.Op == wire.FleetSend}
 	r.recipients, r.listed = m.Part.Count, uint16(min(m.Part.Total, wire.MaxPartRecipients+1))
-	r.fleet = &fleetRequest{topics: string(m.Part.Topic.Before), format: m.Format(), flow: reads.FlowOf([]byte(id.Name), m.Headers)}
+	r.fleet = &fleetRequest{topics: string(m.Part.Topic.Before), flow: reads.FlowOf([]byte(id.Name), m.Headers)}
 	switch {
 	case m.Op == wire.FleetSend && id.Role != Gateway:
 		r.fleet.denial = fmt.Sprintf("only a gateway may send a command, and %q has the role %s", id.Name, id.Role)
@@ -90,8 +89,6 @@ func (c *Core) refusesFleet(now time.Duration, conn *Conn, r *Request, asker Ask
 	case c.config.Group.Index != 0:
 		c.Fail(now, conn, &wire.Error{Code: wire.CodeBusy, Text: "this edge had not heard of the first group, which has the commands"})
 		return true
-	case r.fleet.format >= wire.Format7 && c.Uplink.Format() == wire.Format6:
-		reason = "naming a command's sender needs cluster format 7; finish the upgrade"
 	default:
 		return false
 	}

@@ -10,7 +10,6 @@ import (
 
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/reads"
-	"corvale.example/harrowgate/internal/proto/kafka"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -53,11 +52,7 @@ func errand[T any](ctx context.Context, c *conn, group int, start func(now time.
 func (c *conn) try(ctx context.Context, group int, m *wire.KafkaRequest) *wire.KafkaAnswer {
 	cmd := wire.Command{Kind: wire.KindKafka, Key: wire.KeyOf(c.identity.Name), Name: []byte(c.identity.Name)}
 	a := errand(ctx, c, group, func(now time.Duration, core *edge.Core, done func(*wire.KafkaAnswer)) {
-		sent := *m
-		if sent.Client != 0 && !sent.Left {
-			sent.Client = kafka.ClientIn(core.Uplink.Format(), sent.Client)
-		}
-		cmd.Heard, cmd.Body = core.Uplink.Heard(), sent.AppendBody(nil)
+		cmd.Heard, cmd.Body = core.Uplink.Heard(), m.AppendBody(nil)
 		core.Errand(now, &cmd, func(m wire.Message) {
 			a, _ := m.(*wire.KafkaAnswer)
 			done(a)

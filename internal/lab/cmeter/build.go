@@ -39,6 +39,14 @@ func BuildSanitized(t testing.TB, library string) string {
 	return filepath.Join(build(t, library, "sanitized", "meter", sanitizers), "meter")
 }
 
+// BuildRelease returns the path of an earlier release's meter, built with OpenSSL in the folder that has that release's source.
+func BuildRelease(t testing.TB, source string) string {
+	t.Helper()
+	dir := filepath.Join(source, "bin", "c")
+	makeIn(t, filepath.Join(source, "clients", "c"), dir, OpenSSL, "meter", needs(t, OpenSSL))
+	return filepath.Join(dir, "meter")
+}
+
 func build(t testing.TB, library, variant, programs string, settings ...string) string {
 	t.Helper()
 	slow.Skip(t)
@@ -61,6 +69,12 @@ func build(t testing.TB, library, variant, programs string, settings ...string) 
 		t.Fatal(err)
 	}
 	defer func() { _ = lock.Unlock() }()
+	makeIn(t, source, dir, library, programs, settings)
+	return dir
+}
+
+func makeIn(t testing.TB, source, dir, library, programs string, settings []string) {
+	t.Helper()
 	args := append([]string{"-s", "-j4", "-C", source, "BUILD=" + dir, "TLS=" + library}, settings...)
 	for program := range strings.FieldsSeq(programs) {
 		args = append(args, filepath.Join(dir, program))
@@ -68,7 +82,6 @@ func build(t testing.TB, library, variant, programs string, settings ...string) 
 	if out, err := exec.Command("make", args...).CombinedOutput(); err != nil {
 		t.Fatalf("make %q: %v\n%s", args, err, out)
 	}
-	return dir
 }
 
 // needs returns the settings with which make finds a library.

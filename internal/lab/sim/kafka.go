@@ -197,9 +197,7 @@ func (m *kafkaMember) claim(op wire.KafkaOp, items []wire.KafkaItem, then func(*
 		}
 		request, _ := c.Request(e.proc.Now(), kafkaKey, op, kafkaTopic, 0)
 		request.Items = items
-		if e.core.Uplink.Format() >= wire.Format6 {
-			request.Client = kafka.ClientIn(e.core.Uplink.Format(), kafka.ClientHash(id))
-		}
+		request.Client = kafka.ClientHash(id)
 		m.send(e, &request, func(a *wire.KafkaAnswer) {
 			code := c.Answered(kafkaKey, &request, 0, a.Result)
 			reply(func() {

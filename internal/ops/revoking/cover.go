@@ -9,7 +9,6 @@ import (
 	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/renewal"
-	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
@@ -63,7 +62,7 @@ func (r Revoker) cover(ctx context.Context, revocations []admin.Revocation, regi
 }
 
 // coverOld revokes the names' certificates that have no wire.Precedents, whatever their dates. Nothing may know of one that version 0.5.0
-// has dated ahead. Before format 7 it does nothing, since a rollback would bring back issuers that give a name's next certificate none.
+// has dated ahead.
 func (r Revoker) coverOld(ctx context.Context, revocations []admin.Revocation) error {
 	var list []admin.Revocation
 	for _, each := range revocations {
@@ -75,9 +74,6 @@ func (r Revoker) coverOld(ctx context.Context, revocations []admin.Revocation) e
 		return nil
 	}
 	_, err := admin.AskGroups(r.Groups, func(c *admin.Client) (progress, error) {
-		if o := c.Glance(ctx); o.Primary != nil && !wire.Format(o.Replicas[*o.Primary].Format).Has(rule.OldCertificatesRevoked) {
-			return progress{}, nil
-		}
 		return r.commit(ctx, c, list)
 	})
 	return err

@@ -17,7 +17,6 @@ import (
 	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/ops/layout"
 	"corvale.example/harrowgate/internal/ops/resizing"
-	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -180,8 +179,6 @@ func (p *Parent) design(w Wish) (plan config.Splitting, err error) {
 		return plan, fmt.Errorf("the cluster has %d groups, which is the most", wire.MaxGroups)
 	case c.Map().Emptied(p.index()):
 		return plan, fmt.Errorf("group %d has only commands, which no split divides; split another group", p.index())
-	case w.All && !wire.Format(log.Format).Has(rule.SplitsOfAll):
-		return plan, fmt.Errorf("--all needs cluster format %d; finish the upgrade first", rule.SplitsOfAll)
 	case log.Lineups.Next != nil:
 		return plan, errors.New("the group is being resized; let that finish, or call it off")
 	case log.Splits.Newborn != 0:

@@ -6,7 +6,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -20,16 +19,8 @@ func PositionName(group, topic string) string {
 	return group + "@" + topic
 }
 
-// ClientHash returns the wire.KafkaRequest.Client for a client's id, from format 7 on. It is never 0.
+// ClientHash returns the wire.KafkaRequest.Client for a client's id. It is never 0.
 func ClientHash(id string) uint64 { return max(xxh3.HashString(id), 1) }
-
-// ClientIn returns what stands for a ClientHash in a format. Format 6 has only up to three bits, which the hash chooses.
-func ClientIn(format wire.Format, hash uint64) uint64 {
-	if format.Has(rule.KafkaWholeClientHashes) {
-		return hash
-	}
-	return 1<<(hash%64) | 1<<(hash>>6%64) | 1<<(hash>>12%64)
-}
 
 // Offset returns the Kafka offset of a reader that has the records through a commit number. A record's offset is its commit number.
 func Offset(after wire.Commit) int64 { return int64(after) + 1 }

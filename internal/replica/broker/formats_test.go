@@ -13,7 +13,7 @@ import (
 var leastFormat wire.Format
 
 // oldFormatTests matches the names of the tests of upgrades, and of rules that a later format has replaced.
-const oldFormatTests = `Format[1-6]|Upgrade`
+const oldFormatTests = `Format[1-7]|Upgrade`
 
 // TestMain runs the tests twice. First every entry is raised to the newest format, which new clusters run. Then each entry
 // has the format that its test gives it, which is usually the one that introduced the rule, and in which stored logs replay.

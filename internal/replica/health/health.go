@@ -174,7 +174,7 @@ type report struct {
 	crowded               bool // it is full, and releasing log would end that
 	keepsUp               bool // it is in step by its own verdict, and holds all that it knows to be committed
 	readers               int
-	edges                 int  // that reach it; version 0.6.0 always says 0
+	edges                 int  // that reach it
 	outnumbered           bool // those are under half as many as at some other replica; it is not sent
 	disk                  Disk
 	linkQueue             time.Duration // see link.go
@@ -231,7 +231,7 @@ func (m *Monitor) Note() vsr.Note {
 		packed |= 1 << 7
 	}
 	if r.crowded {
-		packed |= 1 << 6 // version 0.6.0 has a use for bit 5
+		packed |= 1 << 6 // bit 5 is unused
 	}
 	return vsr.Note{
 		Flags:   [...]bool{r.full, r.linked, r.starved},
