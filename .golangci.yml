@@ -51,7 +51,7 @@ linters:
             - "**/internal/replica/{mqttsessions,presence,retained}/*.go"
             - "**/internal/edge/mqttlease/*.go"
             - "**/internal/edge/*.go"
-            - "**/internal/edge/uplink/*.go"
+            - "**/internal/edge/{uplink,ration}/*.go"
             - "**/internal/edge/reads/*.go"
             - "**/internal/edge/mqttconn/*.go"
             - "**/internal/proto/mqtt/*.go"

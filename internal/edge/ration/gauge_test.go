@@ -1,0 +1,179 @@
+package ration
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+const tickInterval = 10 * time.Millisecond
+
+// A wire is an interface that a door offers some demand, within its gauge's limit.
+type wire struct {
+	now   time.Duration
+	gauge *Gauge
+	kind  string // what it does with the excess: "refuses", "drops" or "loses"
+
+	capacity, demand float64 // replies a second
+	// foreign is the share of all packets that is lost whatever the edge sends, and cut is how many of two hosts are out of reach.
+	foreign float64
+	cut     int
+
+	random         *rand.Rand
+	sent, refusals uint64
+	drivers        Packets
+	links          map[string]Packets
+}
+
+var kinds = []string{"refuses", "drops", "loses"}
+
+func newWire(kind string, capacity, demand float64) *wire {
+	w := &wire{kind: kind, capacity: capacity, demand: demand, random: rand.New(rand.NewPCG(1, 2)), links: map[string]Packets{}}
+	w.gauge = NewGauge(w)
+	w.run(5 * time.Second)
+	return w
+}
+
+func (w *wire) Drivers() Packets { return w.drivers }
+
+func (w *wire) Links() (links map[string]Packets) {
+	links, w.links = w.links, map[string]Packets{}
+	return links
+}
+
+// run returns the replies that were offered to the interface in a second, and those that got through.
+func (w *wire) run(length time.Duration) (offered, through float64) {
+	for end := w.now + length; w.now < end; {
+		w.now += tickInterval
+		rate := w.demand
+		if limit := w.gauge.Limit(); limit > 0 {
+			rate = min(rate, limit)
+		}
+		passed := min(rate, w.capacity)
+		loss := max(1-passed/rate, w.foreign)
+		offered, through = offered+rate*tickInterval.Seconds()/length.Seconds(), through+passed*tickInterval.Seconds()/length.Seconds()
+		switch packets := rate * tickInterval.Seconds(); w.kind {
+		case "refuses":
+			if w.sent += uint64(passed * tickInterval.Seconds()); passed < rate {
+				w.refusals++
+			}
+		case "drops":
+			w.drivers.Passed, w.drivers.Lost = w.drivers.Passed+uint64(packets*(1-loss)), w.drivers.Lost+uint64(packets*loss)
+			fallthrough
+		default:
+			w.sent += uint64(packets)
+		}
+		for i, host := range []string{"a", "b"} {
+			p := w.links[host]
+			for range 3 {
+				if i < w.cut || w.random.Float64() < loss {
+					p.Lost++
+				} else {
+					p.Passed++
+				}
+			}
+			w.links[host] = p
+		}
+		w.gauge.Tick(w.now, w.sent, w.refusals)
+	}
+	return offered, through
+}
+
+func TestTheLimitFollowsWhatTheInterfaceCarries(t *testing.T) {
+	for _, kind := range kinds {
+		for _, scale := range []float64{10_000, 200_000} {
+			w := newWire(kind, scale, scale/2)
+			w.demand = 10 * scale
+			for _, capacity := range []float64{scale, scale / 2, 1.5 * scale} {
+				w.capacity = capacity
+				w.run(15 * time.Second)
+				if offered, through := w.run(20 * time.Second); offered > 1.02*capacity || through < 0.9*capacity {
+					t.Errorf("an interface that %s beyond %.0f was offered %.0f, and carried %.0f", kind, capacity, offered, through)
+				}
+			}
+			w.demand = scale / 2
+			if w.run(forgetAfter + time.Second); w.gauge.Limit() != 0 {
+				t.Errorf("an interface that %s still has a limit of %.0f long after the overload", kind, w.gauge.Limit())
+			}
+		}
+	}
+}
+
+func TestAFullInterfaceIsNoticedWithinHalfASecond(t *testing.T) {
+	for _, kind := range kinds {
+		w := newWire(kind, 10_000, 5000)
+		w.demand = 40_000
+		if w.run(500 * time.Millisecond); w.gauge.Limit() == 0 || w.gauge.Limit() > 20_000 {
+			t.Errorf("an interface that %s has a limit of %.0f", kind, w.gauge.Limit())
+		}
+	}
+}
+
+func TestLossesThatAreNotTheEdgesDoingHoldNobodyBack(t *testing.T) {
+	for name, c := range map[string]struct {
+		kind    string
+		foreign float64
+		cut     int
+	}{
+		"another program's drops": {"drops", 0.02, 0},
+		"lossy paths":             {"loses", 0.02, 0},
+		"a host that is cut off":  {"loses", 0, 1},
+	} {
+		w := newWire(c.kind, 1e6, 10_000)
+		w.foreign, w.cut = c.foreign, c.cut
+		w.run(30 * time.Second)
+		for _, w.demand = range []float64{10_000, 40_000} {
+			w.run(time.Second)
+			if offered, _ := w.run(10 * time.Second); offered < 0.98*w.demand {
+				t.Errorf("with %s, %.0f of %.0f replies left", name, offered, w.demand)
+			}
+		}
+	}
+}
+
+func TestAPauseInEverySecondHoldsNobodyBack(t *testing.T) {
+	for _, kind := range kinds {
+		w, sum := newWire(kind, 10_000, 7000), 0.0
+		const seconds = 20
+		for range seconds {
+			w.capacity = 1
+			w.run(3 * tickInterval)
+			w.capacity = 10_000
+			offered, _ := w.run(time.Second)
+			sum += offered
+		}
+		if sum/seconds < 0.97*w.demand {
+			t.Errorf("an interface that %s was offered %.0f of %.0f replies", kind, sum/seconds, w.demand)
+		}
+	}
+}
+
+func TestTheRateIsSoonBackAfterAnOutageOfTheNetwork(t *testing.T) {
+	for _, kind := range kinds {
+		w := newWire(kind, 20_000, 10_000)
+		w.capacity = 1
+		w.run(2 * time.Second)
+		w.capacity = 20_000
+		w.run(3 * time.Second)
+		if offered, _ := w.run(time.Second); offered < 0.99*w.demand {
+			t.Errorf("3 s after an interface that %s came back, it was offered %.0f of %.0f replies", kind, offered, w.demand)
+		}
+	}
+}
+
+func TestAPacerSpreadsABurst(t *testing.T) {
+	var p Pacer
+	if got := p.Take(0, 0, 5000); got != 5000 {
+		t.Errorf("without a limit %d replies left", got)
+	}
+	total := 0
+	for now := time.Second; now < 2*time.Second; now += time.Millisecond {
+		got := p.Take(now, 10_000, 5000)
+		if total += got; got > 30 {
+			t.Fatalf("%d replies left together", got)
+		}
+	}
+	if total < 9950 || total > 10_050 {
+		t.Errorf("%d replies left in a second", total)
+	}
+}

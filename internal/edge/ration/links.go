@@ -1,0 +1,85 @@
+package ration
+
+import "time"
+
+// Replies leave in bursts, and a stream slows down when it loses a segment. So the streams lose a far smaller share of their
+// packets than the replies do. Their repeats show that an interface is full, but not by how much.
+const (
+	// The counts fade by linkFading with each sample, and those of the background by backgroundFading.
+	linkFading, backgroundFading = 0.85, 0.998
+	// Repeats are a sign only if they are aboveBackground times what the paths lose while the edge is calm.
+	aboveBackground = 3
+	// Most hosts must have had one within commonFor, or else one host's path may be to blame. Once the
+	// interface is known to have a limit, knownFor is enough.
+	commonFor, knownFor = 500 * time.Millisecond, 10 * time.Second
+)
+
+// fading counts segments, the older ones less.
+type fading struct{ passed, lost float64 }
+
+func (f *fading) add(p Packets, by float64) {
+	f.passed, f.lost = f.passed*by+float64(p.Passed), f.lost*by+float64(p.Lost)
+}
+
+func (f fading) share() float64 { return f.lost / (f.lost + f.passed + 1) }
+
+// links follows the streams to the hosts that have replicas.
+type links struct {
+	hosts              map[string]host
+	recent, background fading
+}
+
+type host struct {
+	lostAt  time.Duration // 0 if it has had no repeat
+	stalled bool          // it has had no delivery since its last repeat
+}
+
+// take takes a sample's counts, and reports whether they have repeats beyond the background.
+// calm says that the edge is sending no more than usual, and stale that its repeats have been acted on.
+func (l *links) take(now time.Duration, counts map[string]Packets, calm, stale bool) (repeated bool) {
+	var sum Packets
+	hosts := make(map[string]host, len(counts))
+	for name, p := range counts {
+		h := l.hosts[name]
+		if h.stalled = p.Passed == 0 && (h.stalled || p.Lost > 0); p.Lost > 0 {
+			h.lostAt = now
+		}
+		hosts[name], sum.Passed, sum.Lost = h, sum.Passed+p.Passed, sum.Lost+p.Lost
+	}
+	if l.hosts = hosts; stale {
+		l.recent = fading{}
+		return false
+	}
+	if l.recent.add(sum, linkFading); calm {
+		l.background.add(sum, backgroundFading)
+	}
+	return sum.Lost > 0 && (l.stalled() || l.recent.share() >= aboveBackground*l.background.share())
+}
+
+func (l *links) most(are func(host) bool) bool {
+	count := 0
+	for _, h := range l.hosts {
+		if are(h) {
+			count++
+		}
+	}
+	return 2*count > len(l.hosts)
+}
+
+// stalled reports whether most hosts' links wait to repeat a segment.
+func (l *links) stalled() bool { return l.most(func(h host) bool { return h.stalled }) }
+
+// loss returns the share of segments that the edge's own interface seems to lose, or 0.
+func (l *links) loss(now time.Duration, limited bool) float64 {
+	within := commonFor
+	if limited {
+		within = knownFor
+	}
+	switch {
+	case l.stalled():
+		return max(l.recent.share(), heavyLoss)
+	case !l.most(func(h host) bool { return h.lostAt != 0 && now-h.lostAt < within }):
+		return 0
+	}
+	return min(l.recent.share(), heavyLoss/2) // only a stall counts as heavy
+}

@@ -1,0 +1,122 @@
+package ration
+
+import "time"
+
+// A full interface shows in one of three ways. A queue refuses packets, which the sender is told. A driver drops them, which the
+// machine counts. Or something beyond the machine drops them, and only the links to the replicas notice, by repeating segments.
+const (
+	sampleEvery = 50 * time.Millisecond
+	// The last two signs may be another program's doing, so they count only while the edge sends busyRate replies a second.
+	busyRate = 1000
+	// Reading the drivers' counts takes up to a millisecond. So that is done only every countEvery, unless the gauge is wary.
+	// It is so for waryFor after any loss, and after the replies have grown to waryGrowth times their recent rate.
+	countEvery, waryFor = time.Second, time.Second
+	probeEvery          = 15 * time.Millisecond
+	waryGrowth          = 1.25
+	recentSamples       = 6
+	// After a cut, the interface's queue stays full for up to drainLag. A link repeats a segment up to repeatLag after its loss.
+	drainLag, repeatLag = 50 * time.Millisecond, 250 * time.Millisecond
+	// Links' repeats say nothing new for explainedFor after a refusal or a drop.
+	explainedFor = time.Second
+)
+
+// Packets counts those that got through, and those that did not.
+type Packets struct{ Passed, Lost uint64 }
+
+// A Machine has the signs that the door's own sending does not show.
+type Machine interface {
+	// Drivers returns the counts so far of the interfaces that have dropped outgoing packets.
+	Drivers() Packets
+	// Links returns, for each other host that has a replica, the segments that have been delivered and repeated since the last call.
+	Links() map[string]Packets
+}
+
+// A sample is what the signs say of a short time.
+type sample struct {
+	length        time.Duration
+	rate, through float64       // replies a second that were sent, and that are not known to be lost
+	loss          float64       // the share of packets
+	lag           time.Duration // by which the sign of that loss may be late
+	clean         bool          // there has lately been no sign of a loss
+	stale         bool          // its loss may be from before the last cut
+	stalled       bool          // most links wait to repeat a segment, so no sign of a loss would come from them
+}
+
+type signs struct {
+	machine Machine
+
+	// The sample under way.
+	began          time.Duration
+	sent, refusals uint64 // the counts when it began, and at the last tick
+	ticks, refused int    // and how many of those followed a refusal
+
+	recent    float64 // the rate of replies in the last recentSamples
+	drivers   Packets
+	countedAt time.Duration // 0 if the edge has not been busy since
+	links     links
+
+	waryUntil, cleanAt, cutAt, explainedUntil time.Duration
+}
+
+func (s *signs) beWary(now time.Duration) { s.waryUntil = now + waryFor }
+
+// cut says that earlier losses have been acted on.
+func (s *signs) cut(now time.Duration) { s.cutAt = now }
+
+// tick returns a sample when one ends. It takes the gauge's usual rate, and whether there is a limit.
+func (s *signs) tick(now time.Duration, sent, refusals uint64, usual float64, limited bool) (_ sample, ok bool) {
+	if s.ticks++; refusals != s.refusals {
+		s.refusals, s.refused = refusals, s.refused+1
+	}
+	m := sample{length: now - s.began}
+	if m.length < sampleEvery {
+		return m, false
+	}
+	m.rate = float64(sent-s.sent) / m.length.Seconds()
+	busy := m.rate >= busyRate
+	if busy && m.rate > s.recent*waryGrowth {
+		s.beWary(now)
+	}
+	s.recent += (m.rate - s.recent) / recentSamples
+	actedOn := s.cutAt > 0 && now < s.cutAt+repeatLag || now < s.explainedUntil
+	repeated := s.links.take(now, s.machine.Links(), !limited && m.rate <= usual*surge, actedOn) && busy
+	if repeated {
+		s.beWary(now)
+	}
+	dropped := s.dropped(now, busy, sent-s.sent)
+	m.through, m.stalled = m.rate, s.links.stalled()
+	switch {
+	case s.refused > 0:
+		m.loss, s.explainedUntil = heavyLoss*float64(s.refused)/float64((s.ticks+1)/2), now+explainedFor
+	case dropped > 0:
+		m.loss, m.through, s.explainedUntil = dropped, m.rate*(1-dropped), now+explainedFor
+	case repeated:
+		m.loss, m.lag = s.links.loss(now, limited), repeatLag
+	}
+	if m.loss > 0 {
+		s.beWary(now)
+		s.cleanAt = now + 2*m.lag
+	}
+	m.clean = m.loss == 0 && now > s.cleanAt
+	m.stale = s.cutAt > 0 && s.began < s.cutAt+drainLag
+	s.began, s.sent, s.ticks, s.refused = now, sent, 0, 0
+	return m, true
+}
+
+// dropped returns the share of packets that the drivers are now seen to have dropped.
+func (s *signs) dropped(now time.Duration, busy bool, replies uint64) float64 {
+	if !busy {
+		s.countedAt = 0
+	}
+	if !busy || s.countedAt != 0 && now >= s.waryUntil && now-s.countedAt < countEvery {
+		return 0
+	}
+	before, first := s.drivers, s.countedAt == 0
+	s.drivers, s.countedAt = s.machine.Drivers(), now
+	if first || s.drivers.Lost <= before.Lost || s.drivers.Passed < before.Passed { // the counts fall when an interface is removed
+		return 0
+	}
+	lost := s.drivers.Lost - before.Lost
+	// An interface that carries fewer packets than the replies is not theirs.
+	return float64(lost) / float64(max(lost+s.drivers.Passed-before.Passed, replies))
+}
