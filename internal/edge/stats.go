@@ -39,6 +39,7 @@ type Stats struct {
 	Queued         uint64 `json:"queued"`
 	Contested      uint64 `json:"contested"`
 	Overloaded     uint64 `json:"overloaded"`
+	Ignored        uint64 `json:"ignored"`
 	PutOff         uint64 `json:"put_off"`
 	Throttled      uint64 `json:"throttled"`
 	BadFrames      uint64 `json:"bad_frames"`

@@ -63,6 +63,7 @@ func paced(config *tls.Config) *tls.Config {
 		h, device := hello.Conn.(*Socket).transport.(*handshake), wire.DeviceIn(hello.SupportedProtos)
 		h.labelled, h.offered = device != "", hello.SupportedProtos
 		if dropping := h.acceptor.Dropping; dropping != nil && slices.Contains(hello.SupportedProtos, wire.Fallback) && dropping() {
+			h.acceptor.turnedAway.Add(1)
 			return nil, errDropping
 		}
 		if err := h.begin(cmp.Or(device, hostOf(h.socket.TCPConn).host.String())); err != nil || choose == nil {

@@ -20,7 +20,10 @@ import (
 // long enough for the scheduler to wake another thread.
 
 // A socket is one of those that share the door's port.
-type socket struct{ *descriptor.Socket }
+type socket struct {
+	*descriptor.Socket
+	buffer buffer
+}
 
 // newSocket takes conn's descriptor. conn is closed, and gives only the address. If that is
 // all of the machine's, each datagram comes with the one that it was sent to.
@@ -32,7 +35,7 @@ func newSocket(conn *net.UDPConn, raw *descriptor.Socket) (s *socket, err error)
 	default:
 		err = unix.SetsockoptInt(raw.FD(), unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1)
 	}
-	return &socket{raw}, err
+	return &socket{Socket: raw}, err
 }
 
 // A batch is the memory for one system call's datagrams. It either receives or sends.

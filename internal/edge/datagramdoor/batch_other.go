@@ -18,6 +18,7 @@ import (
 // A socket is one of those that share the door's port.
 type socket struct {
 	*descriptor.Socket
+	buffer  buffer
 	batches *ipv4.PacketConn // its batches serve IPv6 too
 	// dialled reads from a datagram's control message the address that it was sent
 	// to. It is nil unless the socket listens on all addresses.

@@ -59,7 +59,7 @@ func (c *Commands) Run(ctx context.Context) {
 	var serving sync.WaitGroup
 	defer serving.Wait()
 	serving.Go(func() { c.Lines.Run(ctx) })
-	for refused := uint64(0); ; {
+	for full := uint64(0); ; {
 		select {
 		case <-ctx.Done():
 			return
@@ -68,8 +68,8 @@ func (c *Commands) Run(ctx context.Context) {
 		p := c.door.parcels.Get().(*datagrams.Parcel)
 		list := c.takeUnstarted() // before the relay reads its clock, so that none is dated before its arrival
 		c.relay.With(func(now time.Duration, core *reads.Core) {
-			if before := refused; before != c.door.refused.count.Load() {
-				refused = c.door.refused.count.Load()
+			if before := full; before != c.door.rationer.full.Load() {
+				full = c.door.rationer.full.Load()
 				core.InterfaceFull(now)
 			}
 			for _, read := range list {
@@ -89,7 +89,7 @@ func (c *Commands) dismiss() {
 			left = core.Dismiss(each)
 			c.readers.Take(now, p)
 		})
-		c.door.counters()[0].sendInBatches(p, func(_ int, send func()) { send() })
+		c.door.counters()[0].sendInBatches(p, func(send func()) { send() })
 		if left == 0 {
 			return
 		}

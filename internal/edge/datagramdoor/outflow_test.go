@@ -3,8 +3,6 @@ package datagramdoor
 import (
 	"runtime"
 	"testing"
-	"testing/synctest"
-	"time"
 )
 
 func TestOnlyABacklogOfRepliesGetsMoreSenders(t *testing.T) {
@@ -18,7 +16,7 @@ func TestOnlyABacklogOfRepliesGetsMoreSenders(t *testing.T) {
 	} {
 		sent := 0
 		for range c.batches {
-			o.add(batchSize, func() { sent++ })
+			o.add(func() { sent++ })
 		}
 		if len(senders) != c.senders || sent != c.byCaller {
 			t.Errorf("%d batches got %d senders, and the caller sent %d", c.batches, len(senders), sent)
@@ -30,20 +28,4 @@ func TestOnlyABacklogOfRepliesGetsMoreSenders(t *testing.T) {
 			t.Errorf("%d of %d batches were sent", sent, c.batches)
 		}
 	}
-}
-
-func TestASmoothOutflowSpreadsABurst(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const batches = 30
-		var drain func()
-		o := outflow{spawn: func(f func()) { drain = f }}
-		o.smooth.Store(true)
-		began, sentAfter := time.Now(), []time.Duration(nil)
-		for range batches {
-			o.add(batchSize, func() { sentAfter = append(sentAfter, time.Since(began)) })
-		}
-		if drain(); len(sentAfter) != batches || sentAfter[batches/2] < smoothTime/2 || sentAfter[batches-1] > 4*smoothTime {
-			t.Errorf("the batches were sent after %v", sentAfter)
-		}
-	})
 }

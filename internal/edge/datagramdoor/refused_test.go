@@ -77,8 +77,7 @@ func TestRepliesDoNotPassThoseThatWaitForAFullInterface(t *testing.T) {
 		n.expect(t, "abDcHe")
 		n.widen(9)
 		n.expect(t, "abDcHefg")
-		waited := n.count.Load()
-		if n.reply("i"); n.sentSoFar() != "abDcHefgi" || n.count.Load() != waited {
+		if n.reply("i"); n.sentSoFar() != "abDcHefgi" || n.offering.Load() {
 			t.Errorf("once none waits, the interface has sent %q", n.sentSoFar())
 		}
 	})

@@ -53,6 +53,9 @@ func (d *Desk) claim(k *asker, m wire.Message) (c Claim) {
 		c.Repeats = m.Result == wire.RetryLater
 		if len(m.Replies) > 0 && !slices.ContainsFunc(m.Replies, isFirst) {
 			c.Repeats, c.Age = true, k.arrived-d.recent.ranAt(m.Replies[0].Commit)
+			if c.Cohort != 0 {
+				k.conn.CountReplies(-1) // it goes when there is room to spare
+			}
 		}
 	}
 	return c

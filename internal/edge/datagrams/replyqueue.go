@@ -71,6 +71,16 @@ func (k lineKey) life() time.Duration {
 // Len returns how many replies wait.
 func (q *ReplyQueue) Len() int { return q.count }
 
+// Answers returns how many of those are needed answers to writes.
+func (q *ReplyQueue) Answers() (count int) {
+	for key, own := range q.lines {
+		if key.rank == neededRank && key.cohort != 0 {
+			count += own.letters.Len()
+		}
+	}
+	return count
+}
+
 // Add keeps a copy of a reply.
 func (q *ReplyQueue) Add(now time.Duration, l Letter) {
 	l.Datagram, l.since, l.line = slices.Clone(l.Datagram), now, q.lineFor(now, &l)

@@ -16,10 +16,8 @@ func TestOnlyTheChildsDeskHoldsARequestThatASplitHasMoved(t *testing.T) {
 		name += "x"
 	}
 	for _, age := range []time.Duration{0, heldAfter} {
-		b := newBench(t)
-		b.speaks = wire.Format5
+		b := newRationedBench(t, 1000)
 		g := b.gateway(name)
-		g.core.SetThrift(1)
 		g.arrive(g.seal(write(name, 1)))
 		g.pass(age)
 

@@ -52,12 +52,14 @@ func (e *edgeHost) start() {
 	e.links, e.resting, e.reads = make([]*link, len(w.replicas)), false, newReadSide(e)
 	p.every(edge.TickInterval, func() {
 		if e.narrow != nil {
-			e.core.SetThrift(e.narrow.thrift())
+			e.narrow.tick()
 		}
 		e.core.Tick(w.now)
 		e.desk.Tick(w.now, w.unix())
 		e.reads.tick()
-		e.flush()
+		if e.flush(); e.narrow != nil {
+			e.narrow.probe()
+		}
 	})
 	p.every(redialEvery, func() {
 		for i, l := range e.links {

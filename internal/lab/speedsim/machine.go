@@ -50,6 +50,7 @@ type machine struct {
 	connections     []*connection
 	actions         int // events that are acting on it
 	sentBytes       int64
+	narrow          *narrowInterface // if set, its streams to other machines take room there
 }
 
 // newMachine returns the machine of the replica or edge with an index.

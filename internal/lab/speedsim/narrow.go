@@ -1,43 +1,143 @@
 package speedsim
 
 import (
+	"strconv"
 	"time"
 
-	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/datagrams"
+	"corvale.example/harrowgate/internal/edge/ration"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 const (
-	// interfaceQueue is how many datagrams an interface holds.
+	// interfaceQueue is how many packets an interface holds.
 	interfaceQueue = 100
-	// An edge is thrifty for thriftLasts after a reply has had to wait.
-	thriftLasts = 3 * time.Second
-	// A full interface also drops the packets of the streams that share it. About once in
-	// stallEvery that stops them for stallTime, which is Linux's least wait before it sends one again.
-	stallEvery, stallTime = 300 * ms, 200 * ms
+	// leastTimeout is Linux's least wait before it repeats a segment without a sign of its loss.
+	leastTimeout = 200 * ms
+	// About once in stallEvery, an interface that refuses replies stops its sharers' streams for that long.
+	stallEvery = 300 * ms
 )
 
-// A narrowInterface sends only so many of an edge's replies a second, and does about that what package datagramdoor does.
+// An excess is what becomes of a packet that finds an interface full.
+type excess int
+
+const (
+	refusedExcess excess = iota // its sender is told
+	droppedExcess               // the machine counts it
+	silentExcess                // it is lost beyond the machine
+)
+
+// A narrowInterface sends only so many packets a second, and does about that what package datagramdoor does.
 type narrowInterface struct {
-	edge        *edgeHost
-	each        time.Duration // that a datagram takes
-	freeAt      time.Duration
-	queue       datagrams.ReplyQueue
-	thriftUntil time.Duration
-	sharers     []*machine // whose streams leave by the same interface
+	edge   *edgeHost
+	each   time.Duration // that a packet takes
+	excess excess
+	// sharers are machines whose streams take no room, but stall. Those that do take room have it as their machine.narrow.
+	sharers []*machine
+	// unrationed is a planted bug: the edge has no Gauge.
+	unrationed bool
+
+	freeAt  time.Duration
+	drivers ration.Packets
+	links   map[string]ration.Packets
+
+	gauge          *ration.Gauge
+	pacer          ration.Pacer
+	ration         ration.Ration
+	queue          datagrams.ReplyQueue
+	sent, refusals uint64
 }
 
-// transmit returns how many it has not refused.
+// Drivers implements ration.Machine.
+func (n *narrowInterface) Drivers() ration.Packets {
+	if n.excess != droppedExcess {
+		return ration.Packets{}
+	}
+	return n.drivers
+}
+
+// Links implements ration.Machine.
+func (n *narrowInterface) Links() map[string]ration.Packets {
+	links := n.links
+	n.links = map[string]ration.Packets{}
+	for host := range links {
+		n.links[host] = ration.Packets{}
+	}
+	return links
+}
+
+func (n *narrowInterface) tick() {
+	e := n.edge
+	if n.gauge == nil {
+		n.gauge = ration.NewGauge(n)
+	}
+	if !n.unrationed && n.gauge.Tick(e.w.now, n.sent, n.refusals) {
+		n.ration.Overflowed()
+	}
+	n.ration.Refill(e.w.now, n.gauge.Limit(), n.queue.Answers())
+	e.core.SetRation(e.w.now, &n.ration, e.core.Claimants())
+}
+
+// probe follows the replies of a tick.
+func (n *narrowInterface) probe() {
+	if e := n.edge; e.machine.narrow == n && n.gauge.Probes(e.w.now) {
+		for _, l := range e.links {
+			e.ping(l)
+		}
+	}
+}
+
+// pass takes a packet, and reports whether there was room for it.
+func (n *narrowInterface) pass() bool {
+	now := n.edge.w.now
+	if n.freeAt = max(n.freeAt, now); n.freeAt-now >= interfaceQueue*n.each {
+		n.drivers.Lost++
+		return false
+	}
+	n.freeAt += n.each
+	n.drivers.Passed++
+	return true
+}
+
+// passSegment is pass for a stream that leaves the machine.
+func (n *narrowInterface) passSegment(s *stream) bool {
+	passed := n.pass()
+	if s.from.machine == n.edge.machine && n.links != nil {
+		for i, r := range n.edge.w.replicas {
+			if p := n.links[strconv.Itoa(i)]; r.machine == s.to.machine {
+				n.links[strconv.Itoa(i)] = ration.Packets{Passed: p.Passed + uint64(wire.Flag(passed, 1)), Lost: p.Lost + uint64(min(s.losses, 1))}
+			}
+		}
+	}
+	return passed
+}
+
+// transmit returns how many replies it is done with.
 func (n *narrowInterface) transmit(letters ...datagrams.Letter) int {
 	w := n.edge.w
+	if n.gauge != nil {
+		letters = letters[:n.pacer.Take(w.now, n.gauge.Limit(), len(letters))]
+	}
 	for i, l := range letters {
-		if n.freeAt = max(n.freeAt, w.now); n.freeAt-w.now >= interfaceQueue*n.each {
+		switch {
+		case n.pass():
+			w.at(n.freeAt, func() { n.edge.carryReply(l) })
+		case n.excess == refusedExcess:
+			n.refusals++
+			n.stallSharers()
 			return i
 		}
-		n.freeAt += n.each
-		w.at(n.freeAt, func() { n.edge.carryReply(l) })
+		n.sent++
 	}
 	return len(letters)
+}
+
+func (n *narrowInterface) stallSharers() {
+	for _, m := range n.sharers {
+		if w := m.w; m.out < w.now+ms && w.rand.Int64N(int64(stallEvery/ms)) == 0 {
+			m.out = w.now + leastTimeout
+		}
+	}
 }
 
 func (n *narrowInterface) send(l datagrams.Letter) {
@@ -48,7 +148,6 @@ func (n *narrowInterface) send(l datagrams.Letter) {
 		n.edge.process.later(ms, n.offer)
 	}
 	n.queue.Add(n.edge.w.now, l)
-	n.thriftUntil = n.edge.w.now + thriftLasts
 }
 
 func (n *narrowInterface) offer() {
@@ -56,16 +155,4 @@ func (n *narrowInterface) offer() {
 	if n.queue.PutBack(next[n.transmit(next...):]); n.queue.Len() > 0 {
 		n.edge.process.later(ms, n.offer)
 	}
-	for _, m := range n.sharers {
-		if w := m.w; m.out < w.now+ms && w.rand.Int64N(int64(stallEvery/ms)) == 0 {
-			m.out = w.now + stallTime
-		}
-	}
-}
-
-func (n *narrowInterface) thrift() edge.Thrift {
-	if n.edge.w.now < n.thriftUntil {
-		return edge.MaxThrift
-	}
-	return 0
 }

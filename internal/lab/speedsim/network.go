@@ -27,7 +27,9 @@ type stream struct {
 	begun       int // bytes of the first unsent message that have left
 	inFlight    int
 	returning   fifo[acknowledgement]
-	waiting     bool // for the first of those
+	waiting     bool          // for the first of those
+	losses      int           // of the next segment, at a narrowInterface
+	repeatAt    time.Duration // when that is sent again
 
 	segments    fifo[segment] // that have left, and have not been taken in
 	passing     int           // how many of those are in the receiver's link
@@ -112,8 +114,32 @@ func (s *stream) pump() {
 			}
 			break
 		}
+		if !s.passesInterface() {
+			break
+		}
 		s.transmit(size)
 	}
+}
+
+// passesInterface reports whether a segment gets through the sender's interface. One that is lost holds up the stream
+// for two round trips. If it is lost again, the wait is leastTimeout, and then twice as long each time.
+func (s *stream) passesInterface() bool {
+	n, w := s.from.narrow, s.w
+	switch {
+	case n == nil || n == s.to.narrow:
+		return true
+	case w.now < s.repeatAt:
+		return false
+	case n.passSegment(s):
+		s.losses = 0
+		return true
+	}
+	if s.repeatAt = w.now + 4*s.delay(); s.losses > 0 {
+		s.repeatAt = w.now + leastTimeout<<min(s.losses-1, 6)
+	}
+	s.losses++
+	w.at(s.repeatAt, s.pump)
+	return false
 }
 
 func (s *stream) transmit(size int) {

@@ -1,0 +1,121 @@
+package datagramdoor
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"corvale.example/harrowgate/internal/base/steady"
+	"corvale.example/harrowgate/internal/edge/ration"
+)
+
+// The interface counts as full while the replies of longQueue wait for the pacer.
+const longQueue = 10 * time.Millisecond
+
+// Links are an edge's links to the replicas, as a ration.Gauge needs them.
+type Links interface {
+	// Segments is ration.Machine.Links.
+	Segments() map[string]ration.Packets
+	// Probe sends something to each host.
+	Probe()
+}
+
+// A rationer drives package ration for a door.
+type rationer struct {
+	ration ration.Ration
+	limit  atomic.Int64 // the gauge's
+
+	sent, refusals atomic.Uint64    // as for ration.Gauge.Tick
+	full           atomic.Uint64    // rises while replies wait for the interface
+	watch          steady.Stopwatch // set before there is a limit
+
+	// These belong to the door's ticks.
+	links        Links
+	gauge        *ration.Gauge
+	seenRefusals uint64
+	claimants    ration.Claimants
+
+	mu    sync.Mutex
+	pacer ration.Pacer
+}
+
+func (r *rationer) start(links Links) {
+	r.links, r.gauge, r.watch = links, ration.NewGauge(r), steady.NewStopwatch()
+}
+
+// tick takes the number of replies that wait for the interface, and how many of those are answers to writes.
+func (r *rationer) tick(replies, answers int) {
+	now, refusals := r.watch.Elapsed(), r.refusals.Load()
+	if r.gauge.Tick(now, r.sent.Load(), refusals) {
+		r.ration.Overflowed()
+	}
+	limit := r.gauge.Limit()
+	r.limit.Store(int64(limit))
+	r.ration.Refill(now, limit, answers)
+	if refusals != r.seenRefusals || float64(replies) > limit*longQueue.Seconds() {
+		r.full.Add(1)
+	}
+	r.seenRefusals = refusals
+}
+
+// pace returns how many of so many replies may leave now.
+func (r *rationer) pace(replies int) int {
+	limit := r.limit.Load()
+	if limit == 0 {
+		return replies
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.pacer.Take(r.watch.Elapsed(), float64(limit), replies)
+}
+
+// count takes how many replies the kernel has taken, of those that it was offered.
+func (r *rationer) count(taken, offered int) {
+	if r.sent.Add(uint64(taken)); taken < offered {
+		r.refusals.Add(1)
+	}
+}
+
+// Drivers implements ration.Machine. It returns nothing on other systems than Linux.
+func (*rationer) Drivers() (sum ration.Packets) {
+	self, err := procfs.Self()
+	if err != nil {
+		return sum
+	}
+	interfaces, _ := self.NetDev() // a file that cannot be read adds nothing
+	for _, i := range interfaces {
+		if i.TxDropped > 0 {
+			sum.Passed, sum.Lost = sum.Passed+i.TxPackets, sum.Lost+i.TxDropped
+		}
+	}
+	return sum
+}
+
+// Links implements ration.Machine.
+func (r *rationer) Links() map[string]ration.Packets {
+	if r.links == nil {
+		return nil
+	}
+	return r.links.Segments()
+}
+
+// tick gives every group's core the ration, and does the desks' ticks.
+func (d *Door) tick() {
+	r := &d.rationer
+	r.tick(d.refused.waiting())
+	all := r.claimants // of the last tick, since each group has a lock of its own
+	r.claimants = ration.Claimants{}
+	for _, c := range d.counters() {
+		now := c.hub.Lock()
+		c.hub.Core.SetRation(now, &r.ration, all)
+		r.claimants.Add(c.hub.Core.Claimants())
+		c.desk.Tick(now, c.unix())
+		c.notePatience(now)
+		c.hub.Unlock()
+	}
+	if r.links != nil && r.gauge.Probes(r.watch.Elapsed()) {
+		r.links.Probe()
+	}
+}
