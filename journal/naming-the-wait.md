@@ -78,6 +78,8 @@ If the answer is lost, or the edge dies, its gateway repeats after two to three 
 
 ### Short of packets
 
+[Rationing replies](rationing-replies.md) has since replaced the three measures at the end of this section.
+
 A datagram that waits for 50 ms gets two replies: `Held`, and then its answer. So a standing queue doubles an edge's packets. If some are lost or late, their gateways send again, and the queue grows.
 
 A gateway also repeats what is held. So where a cohort's queue takes over 1.5 s, its gateways are told `retry_later` instead, with twice that time, and keep their places.

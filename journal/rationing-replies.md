@@ -1,0 +1,49 @@
+# Rationing an edge's replies
+
+## The problem
+
+[An overload stopped all writes](bugs/an-overload-stopped-all-writes.md) wherever edges and replicas shared interfaces. Three earlier measures had each saved some replies: [passing over old requests and spreading bursts](fewer-packets.md), [ordering refused replies](full-interface.md) and [naming the wait](naming-the-wait.md).
+None bounded the replies, so a large enough backlog always filled the interface.
+
+## The rule
+
+**An edge sends no more replies than leave the servers' streams their room, and takes only the requests that it can answer.** Package `ration` has it, without I/O.
+
+An ignored request costs no packet. One that is kept without a word goes to another edge too, and is logged and answered twice. One that is told `retry_later` costs as much as its answer would have.
+
+| part | what it does |
+|---|---|
+| `Gauge` | Estimates the replies that the interface carries, from refusals, the drivers' drops, or the links' repeated segments. |
+| `Pacer` | Sends no more than that. The rest wait in the queue that refused replies already had. |
+| `Ration` and `Share` | Admit new writes at that rate, less each `Held`. Cohorts have shares, and gateways that have been ignored longest go first. |
+| `buffer`, in `datagramdoor` | The same rule where the edge's processors are the limit: the kernel drops what could not be read in time. |
+| `Acceptor.Thin` | Leaves dials unanswered while the edge is turning many away. |
+
+It replaced the passing over of old requests, the smoothing of bursts and the shortage that drove both. It needs no change to gateways or to the protocol.
+
+The independent test that found the collapse wrote nine trial patches, which showed that pacing and ignoring are the cure. This design keeps their ideas, and differs as below.
+
+## What was tried
+
+These are single runs of `bench/overload`'s first version, on eleven cores of a busy machine. Rates are thousands of writes a second. The interfaces leave room for about 19.5.
+
+| step | result |
+|---|---|
+| 0.7.0, at 1.5 times the capacity | 0.0, for good |
+| The trial patches | 17.2 with a driver that drops, and steady gateways' p99 was 426 ms. With a silent loss 11.5 and 1,540 ms. |
+| Any loss sets a limit, as in those patches | Not built. Another program's drops, a lossy path or a pause would cut the limit again and again. So only a loss of a tenth, for 150 ms, cuts the rate at first. Lighter ones then take at most 40% more, and are borne after that. |
+| That rule, with a driver that drops | 18.1, and 389 ms. But a calm load of 0.7 had a p99 of 786 ms, against 328 with 0.7.0, since nothing spread its bursts. A light drop now sets a limit of 1.25 times the rate. |
+| **A wrong guess:** the links lose as large a share as the replies | 12.1 with a silent loss. The links repeated 6% of their segments while 80% of the replies were lost: replies leave in bursts, and a stream slows down. |
+| Take a link's repeats for a sign without a size, and search between the usual rate and the present one | 18.5, and 397 ms |
+| Count a repeat only once its link delivers again, so that a cut path sets no limit | It collapsed in the simulator: a stream that has backed off delivers nothing. An outage now cuts the limit, but slowly below the usual rate. |
+| Send the links' probes before a tick's replies | In the simulator they always found room, and the loss was noticed 1.4 s late. They follow the replies now. |
+| Charge the answer to a repeat against the ration | A herd at 97% of the interface had a p99 of 672 to 861 ms in the simulator, whatever was saved up or queued. Such answers go last anyway. Without the charge it was 257 ms. |
+| Ignore each request by itself | Gateways that write every 2 s carried 16.3: a quarter of what was logged was answered `gap`, or was a repeat. Ignoring the rest of a window with its first write gave 22.1, since a request may hold several writes. |
+| Halve the limit at most, at each loss | At four times the capacity the first 3 s carried 4.4 of 10.5, with three elections. A measured loss now cuts it at once. |
+| End the thinning of dials with the overload | The dials that had been left unanswered all came at once, and caused two elections. The share now grows by a quarter in each 250 ms. |
+| Shorten the buffers while the door counts as behind | It never did on a starved core, where ticks come just after the door has run: 8.9 and 10.8, with no recovery. Asking whether a socket was emptied gave 12.9 of a best of 15.8. The trial patches had 11.9. |
+
+## The simulator
+
+`speedsim` now gives the streams' segments room in the same interface as the replies. A lost segment holds up its stream for two round trips, and a second loss for 200 ms, doubling. With no ration it collapses as the real processes do, which its earlier model of assumed stalls did not.
+Its streams are harsher than Linux's, which go on sending behind a lost segment.
