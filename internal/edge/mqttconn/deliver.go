@@ -186,6 +186,7 @@ func (sub *subscriber) fetch(s *subscription, awaited wire.Commit) {
 }
 
 func (sub *subscriber) takeDelivery(m *wire.Delivery, records ...[]byte) {
+	sub.noteRestore(m.WentBack)
 	if m.ID == sub.review.request.id && !sub.conn.ending {
 		sub.reviewed(m, slices.Concat(records...))
 		return

@@ -16,6 +16,8 @@ import (
 //   - The session stores that the PUBREC has come before the PUBREL is sent, and no PUBLISH follows that.
 //   - A group's PUBRELs leave in the order of their records, and no message at a lower QoS passes them.
 //   - A command that has expired or been cancelled gets no PUBREL, and its id is not used again.
+//     A restore can cancel any command, so one from before it gets a PUBREL only if this connection has read its record.
+//   - A gateway's deliveries get new ids after a restore, since the lost history may have used theirs for other commands.
 //   - The positions pass a record at its PUBCOMP. The session keeps the delivery until they have.
 //   - A PUBCOMP proves a delivery only on the connection that carried the PUBLISH.
 
@@ -85,7 +87,7 @@ func (sub *subscriber) wakeUnmet() {
 	unmet := func(o *outgoing) bool { return o.stage == dormant && sub.isUnmet(o) }
 	for i := slices.IndexFunc(sub.outgoing, unmet); i >= 0; i = slices.IndexFunc(sub.outgoing, unmet) {
 		o := sub.outgoing[i]
-		if sub.enqueue(o, published); (!o.Received || o.MayEnd) && !o.AnyCopy {
+		if sub.enqueue(o, published); (!o.Received || sub.config.Gateway) && !o.AnyCopy {
 			o.sources = sub.formerSenders(o)
 		}
 		if !o.awaitsRecord() {
@@ -101,6 +103,15 @@ func (sub *subscriber) releaseUnread(o *outgoing) {
 	}
 	if o.stage = received; !o.MayEnd {
 		o.Received, o.endsAt = true, Never
+	}
+}
+
+// noteRestore takes a read's wire.Delivery.WentBack. Any command that an earlier connection began by then may have been cancelled.
+func (sub *subscriber) noteRestore(through wire.Commit) {
+	for _, o := range sub.outgoing {
+		if !o.MayEnd && o.Commit <= through && (o.stage == dormant || o.awaitsRecord()) {
+			o.MayEnd, o.revision = true, sub.revise()
+		}
 	}
 }
 
@@ -181,7 +192,7 @@ func (sub *subscriber) sendReleases() (some bool) {
 	for i, o := range sub.outgoing {
 		switch {
 		case o.awaitsRecord():
-			if !sub.config.Gateway || !slices.ContainsFunc(sub.outgoing[:i], (*outgoing).isUnderWay) { // see windowAtQoS2
+			if !sub.config.Gateway || sub.isStored(o.revision) && !slices.ContainsFunc(sub.outgoing[:i], (*outgoing).isUnderWay) { // see windowAtQoS2
 				sub.askReview(o)
 			}
 		case !sub.isFinal(o) || waits[o.group]:

@@ -79,6 +79,19 @@ func (sub *subscriber) drawID(start wire.Commit) uint16 {
 	}
 }
 
+// renumber has restored deliveries begin again under new ids. It is for a gateway's session that has gone back in time:
+// its client may hold any command of the lost history under an old id, and that id's PUBREL would run the command.
+// wire.MQTTOutbox.Doubt has marked them as Repeated, so those that have begun since keep their ids.
+func (sub *subscriber) renumber(stored []wire.MQTTOutgoing) {
+	for _, old := range stored {
+		if o := sub.outgoing.withID(old.ID); o != nil && (old.Repeated || old.AnyCopy) {
+			sub.withholdID(o.ID)
+			o.ID, o.Received, o.Repeated = sub.drawID(o.Commit), false, false
+			o.revision = sub.revision
+		}
+	}
+}
+
 // drawAhead gives a consumer's clean session one id with its SUBSCRIBE, since a full disk would not store one later.
 func (sub *subscriber) drawAhead() {
 	if !sub.conn.persistent && !sub.config.Gateway && sub.revision == 0 {

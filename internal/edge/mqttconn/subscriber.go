@@ -33,6 +33,9 @@ func (sub *subscriber) setReceiveMaximum(maximum uint16) {
 func (sub *subscriber) inherit(found *wire.MQTTSession) (allowed bool) {
 	sub.inheritOutbox(&found.MQTTOutbox)
 	sub.extendFormer(found.Outgoing, found.Subscriptions)
+	if found.Doubted && sub.config.Gateway {
+		sub.renumber(found.Outgoing)
+	}
 	sub.mayHoldOld = !found.Present && found.Drawn != 0
 	sub.marks, sub.writers = found.Marks, found.Writers
 	return sub.resume(inOrder(found.Subscriptions, found.Order))

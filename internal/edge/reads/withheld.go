@@ -20,7 +20,10 @@ func (c *Core) learnWithheld(cluster *Cluster) {
 // commands do not overtake it. After the decision it takes cancelled and uncertain ones out, and has the answer say so.
 func (c *Core) withhold(r *reader, a *Answer) {
 	w := &c.withheld
-	if !r.Gateway || a.Count == 0 || a.follows >= max(w.Undecided, w.Cancelled, w.Uncertain[0].End) {
+	if r.Gateway {
+		a.WentBack = max(w.Undecided, w.Cancelled, w.Uncertain[0].End)
+	}
+	if a.Count == 0 || a.follows >= a.WentBack {
 		return
 	}
 	frame, count, waits := make([]byte, wire.DeliveryHeadSize), uint32(0), false

@@ -21,6 +21,9 @@ func TestNoGatewayGetsACommandOfARestoredLogsLastEntries(t *testing.T) {
 		if w.pass(5 * tick); l.String() != want || l.answers[0].Released != request.Gateway {
 			t.Errorf("got %q, want %q; that it was told of a loss is %t", l, want, l.answers[0].Released)
 		}
+		if wentBack := l.answers[0].WentBack; (wentBack == request.After+2) != request.Gateway {
+			t.Errorf("for %q, the door is told that commands through %d may be withheld", want, wentBack)
+		}
 	}
 }
 

@@ -230,7 +230,12 @@ type Positioned struct {
 func (m *Positioned) Foreign() bool { return m.Result == Invalid && m.Answered.View != 0 }
 
 // Place returns the position, or after a refusal the place to go on from.
-func (m *Positioned) Place() Place { return Place{View: m.View, Accepted: m.Accepted}.At(m.Commit) }
+func (m *Positioned) Place() Place {
+	if m.Foreign() {
+		return offered(m.View, m.Commit, m.Accepted)
+	}
+	return Place{View: m.View, Accepted: m.Accepted}.At(m.Commit)
+}
 
 // Append appends the frame.
 func (m *Positioned) Append(b []byte) []byte {

@@ -223,12 +223,15 @@ type Delivery struct {
 	Foretold bool `format:"5"`
 	// Archived says that what follows Through is in the archive. Only a replica sets it.
 	Archived bool `format:"7"`
+	// WentBack is the commit number through which a restore may withhold commands: see Withheld. It is
+	// not sent. An edge sets it for its own doors, in the answers to gateways.
+	WentBack Commit `format:"8"`
 }
 
 // Place returns the place from which the reader goes on: after the answer, or after agreeing to a refusal.
 func (m *Delivery) Place() Place {
 	if m.Foreign {
-		return Place{View: m.View}.At(m.Floor)
+		return offered(m.View, m.Floor, m.Accepted)
 	}
 	return m.PlaceAt(m.Through)
 }

@@ -18,6 +18,25 @@ type Place struct {
 // BeforeFormat5, as a Place's Accepted, agrees to skip whatever was lost before the cluster turned to format 5.
 const BeforeFormat5 = ^Commit(0)
 
+// BeforeRecords is a commit number that no record has. A reader there gets the oldest record, as from 0, but has not accepted every loss.
+const BeforeRecords Commit = 1
+
+// offered returns the place that the refusal of another history's offers.
+func offered(view ViewID, shared, accepted Commit) Place {
+	if shared == 0 && accepted != 0 {
+		shared = BeforeRecords
+	}
+	return Place{View: view, Accepted: accepted}.At(shared)
+}
+
+// Shared returns how far an offered place shows two histories to be the same, or 0 if it only goes back to the oldest record.
+func (p Place) Shared() Commit {
+	if p.After == BeforeRecords {
+		return 0
+	}
+	return p.After
+}
+
 // At returns the place of the same reader after another commit number, which must be
 // of View's history. It leaves out any field that no longer matters at that number.
 func (p Place) At(after Commit) Place {

@@ -1,0 +1,68 @@
+package mqttconn
+
+import (
+	"slices"
+	"testing"
+
+	"corvale.example/harrowgate/internal/proto/mqtt"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// The session is not doubted, since it may be in another group than the one that was restored.
+func TestAGatewayGetsNoPubRelForACommandThatARestoreHasTakenAway(t *testing.T) {
+	for name, answer := range map[string]wire.Delivery{"cancelled": {Through: 20, Released: true, WentBack: 15}, "lost": {Through: 20, WentBack: 15}} {
+		for _, received := range []bool{false, true} {
+			for _, subscribed := range []bool{false, true} {
+				found := atQoS2("own/#")
+				found.Revision, found.Outgoing = 1, []wire.MQTTOutgoing{{ID: 12, Commit: 11, Received: received}}
+				var r *rig
+				if subscribed {
+					r = resumedRig(t, true, found, 10)
+					r.deliverTo(1, answer)
+				} else {
+					found.Former, found.Subscriptions = []wire.MQTTFormer{{MQTTSubscription: found.Subscriptions[0], Through: []wire.Commit{11}}}, nil
+					if r = resumedRig(t, true, found); r.sub.review.reader != 0 {
+						r.deliverTo(r.sub.review.reader, answer)
+					}
+				}
+				if len(r.got) > 0 || !slices.Contains(r.kept.Withheld, 12) {
+					t.Errorf("%s, received %v, subscribed %v: the client gets %+v, and the withheld ids are %v", name, received, subscribed, r.got, r.kept.Withheld)
+				}
+			}
+		}
+	}
+}
+
+func TestAGatewayGetsThePubRelOfACommandThatALimitHasDeletedSinceTheRestore(t *testing.T) {
+	found := atQoS2("own/#")
+	found.Revision, found.Outgoing = 1, []wire.MQTTOutgoing{{ID: 12, Commit: 11, Received: true}}
+	r := resumedRig(t, true, found, 10)
+	r.deliverTo(1, wire.Delivery{Through: 20, Released: true, WentBack: 10})
+	r.expect("pubrel 12")
+}
+
+func TestAfterARestoreAGatewaysDeliveriesBeginAgainUnderNewIDs(t *testing.T) {
+	for _, received := range []bool{false, true} {
+		for _, finishing := range []bool{false, true} {
+			found := atQoS2("own/#")
+			found.Revision, found.Drawn, found.Outgoing = 1, 500, []wire.MQTTOutgoing{{ID: 12, Commit: 11, Received: received}}
+			found.Doubt()
+			found.Doubted, found.Publishes, found.Finishing = true, true, finishing
+			r := resumedRig(t, true, found, 10)
+			r.deliverTo(1, wire.Delivery{}, record(11, "own/close"))
+			if len(r.got) != 1 || r.got[0].Type != mqtt.Publish || r.got[0].ID == 12 || r.kept.Outgoing[0].ID != r.got[0].ID {
+				t.Fatalf("received %v, finishing %v: the client gets %+v, and the session has %+v", received, finishing, r.got, r.kept.Outgoing)
+			}
+			r.send(r.Ack(nil, mqtt.PubRec, r.got[0].ID))
+			next := r.kept
+			next.Present, next.Doubted, next.Finishing = true, true, true
+			later := resumedRig(t, true, next, 10)
+			if later.deliverTo(1, wire.Delivery{}, record(11, "own/close")); len(later.got) != 1 || later.got[0].Type != mqtt.PubRel || later.got[0].ID != r.got[0].ID {
+				t.Errorf("after the PUBREC of the new id, the next connection gets %+v", later.got)
+			}
+			if got := r.run(true); !slices.Equal(got, []string{"own/close"}) || !slices.Contains(r.kept.Withheld, 12) {
+				t.Errorf("the program gets %q, and the withheld ids are %v", got, r.kept.Withheld)
+			}
+		}
+	}
+}
