@@ -170,7 +170,7 @@ func TestExecHoldsNoRecordBackForAnIdleGroup(t *testing.T) {
 
 func TestTheArchiveRecipeOutlastsAnInterruptAKillAndAFullDisk(t *testing.T) {
 	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
-	recipe := quoted(t, "docs/manual/consume.md", `--name archive --follow --exec '([^']*)'`)[0]
+	recipe := quoted(t, "docs/manual/consume.md", `--name archive --exec '([^']*)'`)[0]
 	c.command(argv("consume --help"), recipe)
 	want := strings.Join(c.store("r", 2000), "\n") + "\n"
 	// Each fault comes when gzip has written part of its output.

@@ -80,7 +80,7 @@ On a cluster of several groups each gateway's records keep their order, and
 		Example: `  harrowgate consume valves/ --dir demo
   harrowgate consume meters/ --dir demo --name billing --follow --json >> billing.jsonl
   harrowgate consume meters/ --dir demo --name billing --share 0/4 --follow >> billing-0.txt
-  harrowgate consume meters/ --dir demo --name archive --follow --exec 'f=archive-$(date +%s%N)-$$; gzip > $f.part && sync $f.part && mv $f.part $f.gz && sync .'
+  harrowgate consume meters/ --dir demo --name archive --exec 'f=archive-$(date +%s%N)-$$; gzip > $f.part && sync $f.part && mv $f.part $f.gz && sync .'
   harrowgate consume alarms/ --dir demo --since 2h
   harrowgate consume meters/ --dir demo --last --json
   harrowgate consume meters/ --from /mnt/backups/grid --since 2027-01-06 --until 2027-01-07
