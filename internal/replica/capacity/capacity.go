@@ -149,6 +149,10 @@ func (gs *Gauges) scaled(factor int, mayLower bool) (limits, promised Sizes) {
 // reservedBytes is what a replica needs beside its tables, for its queues and its cache of the log.
 const reservedBytes = 512 << 20
 
+// ForArchive returns how much of a replica's memory may cache the archive. The answers that are
+// on their way from the store, and the garbage that reading leaves, take about as much again.
+func ForArchive(memory int64) int64 { return min(max(memory/8, 16<<20), 256<<20) }
+
 // ForTables returns how much of a replica's memory its tables may take. That is under half, since
 // a replica that has fallen far behind holds its own state while it loads a peer's.
 func ForTables(memory int64) int64 { return max(memory/4, (memory-reservedBytes)/2) }

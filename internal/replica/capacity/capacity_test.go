@@ -113,3 +113,12 @@ func TestEveryHourThatIsAdvisedFitsBeforeWritesAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestTheArchivesCacheLeavesRoomForTheRestOfASmallReplica(t *testing.T) {
+	const mib, readsFromDisk = 1 << 20, 300 << 20 // what a replica takes without an archive
+	for _, memory := range []int64{512 * mib, 768 * mib, 1024 * mib, 2048 * mib} {
+		if cache := ForArchive(memory); readsFromDisk+2*cache > memory {
+			t.Errorf("of %d MiB the cache takes %d", memory/mib, cache/mib)
+		}
+	}
+}

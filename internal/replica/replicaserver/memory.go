@@ -35,6 +35,8 @@ func (g *memoryGauge) measure() {
 // watch follows what other programs, and other groups' replicas, leave of the machine's memory.
 func (g *memoryGauge) watch(ctx context.Context) { every(ctx, 5*time.Second, g.measure) }
 
+func archiveCacheBytes() int { return int(capacity.ForArchive(telemetry.UsableMemory())) }
+
 func (b backend) describeCapacity(stats *broker.Stats) *admin.Capacity {
 	c := &admin.Capacity{Bytes: stats.Tables.Bytes(), FewMakeManyTopics: stats.FewMakeManyTopics}
 	b.enter(func() { c.Smallest, c.Memory = b.node.SmallestMemory() })

@@ -291,7 +291,7 @@ func (s *server) makeNode(life context.Context, disk *store.Store, found vsr.Rec
 	node, memory := nodeConfig(s.config), newMemoryGauge(s.config.TableMemory)
 	s.running.Go(func() { memory.watch(life) })
 	node.OnCopy, node.TableMemory = s.openPast(), memory.bytes.Load
-	node.Fetch = archive.fetch
+	node.Fetch, node.ArchiveCacheBytes = archive.fetch, archiveCacheBytes()
 	s.openNames()
 	s.node = replica.New(node, s, disk, found)
 	s.revocations.node, s.carrier, s.healer = s.node, newCarrier(s), newHealer(s)
