@@ -47,10 +47,11 @@ func damaged(object string, why error) error {
 type Archive struct {
 	Store bucket.Store
 	Keys  []age.Identity
+	// Damaged names objects that the caller knows to be so, beside those that the store's own notes name.
+	Damaged []string
 
 	read     atomic.Int64
 	progress progress
-	stocked  *stock // see Archive.stock
 }
 
 // progress counts the entries of the readings of a log that run at the same time.

@@ -10,6 +10,7 @@ import (
 
 	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/backup/catalog"
+	"corvale.example/harrowgate/internal/replica/archived"
 )
 
 // A writer learns of damage in three ways: it scrubs the store, it lists it, and it reads what Archive.Report has left there.
@@ -27,18 +28,19 @@ type findings struct {
 	Facts   []string         `json:"facts,omitempty"`   // the names of those objects
 	Revoked []string         `json:"revoked,omitempty"` // likewise
 	Archive []string         `json:"archive,omitempty"` // the names of damaged objects that volumes may need
+	Lost    archived.Claims  `json:"lost,omitempty"`    // archived entries that have no sound volume
 	Dates   []catalog.Dates  `json:"dates,omitempty"`   // of the chains whose times were not confirmed
 }
 
 // Report leaves in the store what Verify has found, for the backup's writer. If that is nothing, it deletes any earlier report.
 func (a *Archive) Report(ctx context.Context, v Verdict) error {
-	if len(v.found.Damage)+len(v.found.Facts)+len(v.found.Revoked)+len(v.found.Archive)+len(v.found.Dates) == 0 {
+	if len(v.found.Damage)+len(v.found.Facts)+len(v.found.Revoked)+len(v.found.Archive)+len(v.found.Lost)+len(v.found.Dates) == 0 {
 		if _, err := a.Store.Get(ctx, catalog.DamageName); errors.Is(err, bucket.ErrMissing) {
 			return nil
 		}
 		return a.Store.Delete(ctx, catalog.DamageName)
 	}
-	text, _ := json.Marshal(findings{bounded(v.found.Damage), v.found.Facts, v.found.Revoked, v.found.Archive[:min(len(v.found.Archive), maxDamagedObjects)], v.found.Dates})
+	text, _ := json.Marshal(findings{bounded(v.found.Damage), v.found.Facts, v.found.Revoked, v.found.Archive[:min(len(v.found.Archive), maxDamagedObjects)], v.found.Lost[:min(len(v.found.Lost), maxDamagedObjects)], v.found.Dates})
 	sealed, err := bucket.Seal(catalog.DamageName, text)
 	if err != nil {
 		return err
@@ -72,7 +74,7 @@ func (w *Writer) ReadReport(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	w.losses.noteDamaged(found.Archive)
+	w.losses.noteReport(&found)
 	return t.noteFindings(ctx, catalog.ByReading, found)
 }
 

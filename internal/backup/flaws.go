@@ -3,11 +3,14 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/zeebo/xxh3"
 
+	"corvale.example/harrowgate/internal/archive/blocks"
 	"corvale.example/harrowgate/internal/archive/volume"
+	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/archived"
@@ -16,57 +19,106 @@ import (
 // A store may have some entries twice: in two volumes, or in a piece and in what a failed try to store it has left.
 // Replicas read only the objects that their labels lead to. This file follows the labels, and so finds the loss of just those.
 
-// A flaw is an object that is missing or damaged, and some entries of a volume for which a replica needs it.
+// A flaw is an object that is missing or damaged, and the entries for which a volume leads to it.
 type flaw struct {
-	volume *archived.Volume
 	object string
 	volume.Span
 }
 
-// flaws reads the tables of some volumes, which are about a 3,000th of their size, and looks for each object in the listing.
-func (s *stock) flaws(ctx context.Context, a *Archive, volumes []archived.Volume, spent wire.Commit) (all []flaw, _ error) {
-	for found, err := range ahead(ctx, func(yield func(func(context.Context) ([]flaw, error)) bool) {
-		for i := range volumes {
-			if !yield(func(ctx context.Context) ([]flaw, error) {
-				return s.flawsOf(&storeSource{ctx: ctx, archive: a}, &volumes[i], spent)
+// follow reads a volume's table, which is about a 3,000th of its size, and looks for each object in the listing. It does so once.
+// The label of any of the volume's entries gives its key. Without one, an encrypted backup needs its secret key.
+func (s *stock) follow(ctx context.Context, a *Archive, own *listedVolume, known *volume.Label) error {
+	own.following.Lock()
+	defer own.following.Unlock()
+	if own.followed || own.page != "" {
+		return nil
+	}
+	source := &storeSource{ctx: ctx, archive: a}
+	label, err := a.wholeLabel(source, own.Name(), known)
+	var r volume.Reader
+	var rows []volume.Row
+	if err == nil {
+		r, err = volume.Open(source, &label)
+	}
+	if err == nil {
+		rows, err = r.Rows()
+	}
+	if failed, is := errors.AsType[*volume.ObjectError](err); is && volume.IsDamage(err) {
+		own.has, own.page = nil, failed.Name
+		return nil
+	} else if err != nil {
+		return err
+	}
+	own.label, own.has, own.followed = label, nil, true
+	for i := range rows {
+		row := &rows[i]
+		if _, listed := slices.BinarySearch(s.hashes, xxh3.HashString(row.Name)); listed {
+			own.has = joined(own.has, archived.Claim{Group: own.Group, First: row.First, Last: row.Last})
+		} else if n := len(own.flaws); n > 0 && own.flaws[n-1].object == row.Name {
+			own.flaws[n-1].Extend(row.Span)
+		} else {
+			own.flaws = append(own.flaws, flaw{row.Name, row.Span})
+		}
+	}
+	return nil
+}
+
+// wholeLabel returns that of all of a volume in the store, but for its Sum.
+func (a *Archive) wholeLabel(source *storeSource, head string, known *volume.Label) (l volume.Label, err error) {
+	if known != nil {
+		l.Head = known.Head
+	} else if l.Head, err = a.headRef(source.ctx, head); err != nil {
+		return l, &volume.ObjectError{Name: head, Err: err}
+	}
+	loaded, err := source.Load(l.Part())
+	if err == nil {
+		l.Span = loaded[0].Head.Span
+	}
+	return l, err
+}
+
+func (a *Archive) headRef(ctx context.Context, head string) (blocks.Ref, error) {
+	stored, err := a.Store.Get(ctx, head)
+	if err != nil {
+		return blocks.Ref{}, err
+	}
+	return bucket.SoleBlock(head, stored, a.Keys...)
+}
+
+// followAll follows the volumes that have any of some entries. It leaves those for which it has no key to be judged by their names.
+func (s *stock) followAll(ctx context.Context, a *Archive, entries archived.Claims, known []archived.Volume) error {
+	labels := map[string]*volume.Label{}
+	for i := range known {
+		labels[known[i].Head.Name] = &known[i].Label
+	}
+	for _, err := range ahead(ctx, func(yield func(func(context.Context) (struct{}, error)) bool) {
+		for _, own := range s.volumes {
+			if wanted := labels[own.Name()] != nil || len(entries.Within(own.entries())) > 0; wanted && !yield(func(ctx context.Context) (struct{}, error) {
+				return struct{}{}, s.follow(ctx, a, own, labels[own.Name()])
 			}) {
 				return
 			}
 		}
 	}) {
-		if err != nil {
-			return nil, err
+		if err != nil && !errors.Is(err, bucket.ErrLocked) {
+			return fmt.Errorf("following the archive's volumes: %w", err)
 		}
-		all = append(all, found...)
 	}
-	return all, nil
+	return nil
 }
 
-func (s *stock) flawsOf(source volume.Source, v *archived.Volume, spent wire.Commit) (found []flaw, _ error) {
-	if own := s.find(v); own == nil {
-		return []flaw{{v, v.Head.Name, v.Span}}, nil
-	} else if own.page != "" {
-		return []flaw{{v, own.page, v.Span}}, nil
+// missed names the first object that the readers of a label would miss, or returns nothing. Its volume has been followed, if the store has that.
+func (s *stock) missed(v *archived.Volume, spent wire.Commit) string {
+	own := s.find(v)
+	if own == nil {
+		return v.Head.Name
 	}
-	r, err := volume.Open(source, &v.Label)
-	var rows []volume.Row
-	if err == nil {
-		rows, err = r.Rows()
-	}
-	if failed, is := errors.AsType[*volume.ObjectError](err); is && volume.IsDamage(err) {
-		return []flaw{{v, failed.Name, v.Span}}, nil
-	}
-	for i := range rows {
-		row := &rows[i]
-		if _, listed := slices.BinarySearch(s.hashes, xxh3.HashString(row.Name)); listed || row.Commit <= spent {
-			continue
-		} else if n := len(found); n > 0 && found[n-1].object == row.Name {
-			found[n-1].Extend(row.Span)
-		} else {
-			found = append(found, flaw{v, row.Name, row.Span})
+	for _, f := range own.flaws {
+		if f.Commit > spent && f.Last >= v.First && f.First <= v.Last {
+			return f.object
 		}
 	}
-	return found, err
+	return own.page
 }
 
 // find returns the very volume that a label is of, or nil.
@@ -79,24 +131,7 @@ func (s *stock) find(v *archived.Volume) *listedVolume {
 	return nil
 }
 
-// Inspect has Relistings replace those of a group's volumes which this store has, but not with all that they lead to.
-func (a *Archive) Inspect(ctx context.Context, list archived.List, spent wire.Commit) error {
-	if len(list.Proved()) == 0 {
-		return nil
-	}
-	s, err := a.stock(ctx)
-	if err != nil {
-		return err
-	}
-	found, err := s.flaws(ctx, a, slices.DeleteFunc(slices.Clone(list.Proved()), func(v archived.Volume) bool { return s.find(&v) == nil }), spent)
-	for _, f := range found {
-		own := s.find(f.volume)
-		own.has = own.has.Without(archived.Claim{Group: own.Group, First: f.First, Last: f.Last})
-	}
-	return err
-}
-
-// A reading is the volumes that a group reads from a writer's store, or why it has not said.
+// A reading is the volumes that a group reads, or why it has not said.
 type reading struct {
 	volumes []archived.Volume
 	spent   wire.Commit
@@ -105,7 +140,7 @@ type reading struct {
 
 func (w *Writer) askVolumesOf(ctx context.Context, group int) reading {
 	list, spent, err := w.settings.Volumes(ctx, group)
-	return reading{slices.DeleteFunc(slices.Clone(list.Proved()), func(v archived.Volume) bool { return v.Store != w.store.String() }), spent, err}
+	return reading{list.Proved(), spent, err}
 }
 
 // askVolumes asks every group, unless none has archived anything.
@@ -118,17 +153,19 @@ func (w *Writer) askVolumes(ctx context.Context, all *catalog.Catalog) (read []r
 	return read
 }
 
-// missedBy names the first object that a group's readers would miss, if there is one. The reading is from before the listing.
+// missedBy names the first object that a group's readers would miss in the writer's store, if there is one. The reading is from before the listing.
 func (w *Writer) missedBy(ctx context.Context, group int, read reading, listed *stock) (object string, _ error) {
-	found, err := listed.flaws(ctx, &Archive{Store: w.store}, read.volumes, read.spent)
-	if len(found) == 0 {
-		return "", err
-	}
-	still := w.askVolumesOf(ctx, group) // the rest may have been pruned meanwhile
-	for _, f := range found {
-		if f.Commit > still.spent && slices.Contains(still.volumes, *f.volume) {
-			return f.object, nil
+	var still *reading // the rest may have been pruned meanwhile
+	for i := range read.volumes {
+		v := &read.volumes[i]
+		if v.Store != w.store.String() || listed.missed(v, read.spent) == "" {
+			continue
+		} else if still == nil {
+			still = new(w.askVolumesOf(ctx, group))
+		}
+		if object := listed.missed(v, still.spent); still.err != nil || object != "" && slices.Contains(still.volumes, *v) {
+			return object, still.err
 		}
 	}
-	return "", still.err
+	return "", nil
 }

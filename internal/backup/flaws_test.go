@@ -35,14 +35,13 @@ func archivedBeyondKeep(t *testing.T) *second {
 // switchToOwnStore does what "archive switch" does, and returns what the store lacked.
 func (s *second) switchToOwnStore() (lacked string) {
 	ctx, list, from := s.w.t.Context(), s.list(), &backup.Archive{Store: s.w.store, Keys: []age.Identity{s.key}}
-	s.must(from.Inspect(ctx, list, 0))
-	relistings, lacked, err := from.Relistings(ctx, list, 0, false)
+	relistings, lacks, err := from.Relistings(ctx, list.Proved(), 0)
 	for i := 0; i < len(relistings) && err == nil; i++ {
 		list, err = list.Relist(relistings[i], 0)
 	}
 	s.must(err)
 	s.setList(list)
-	return lacked
+	return lacks.String()
 }
 
 // readable reports whether a replica can read every archived entry.

@@ -24,6 +24,7 @@ type storeSource struct {
 	store   bucket.Store // nil for the archive's own
 	page    volume.Part
 	table   []*volume.Content
+	damaged string // the last object that was missing or damaged
 }
 
 func (s *storeSource) Load(parts ...volume.Part) (contents []*volume.Content, _ error) {
@@ -35,6 +36,9 @@ func (s *storeSource) Load(parts ...volume.Part) (contents []*volume.Content, _ 
 		stored, failure := cmp.Or(s.store, s.archive.Store).GetRange(s.ctx, name, offset, length)
 		for i := range r {
 			c, err := r.Open(i, stored, failure)
+			if volume.IsDamage(err) {
+				s.damaged = name
+			}
 			if err != nil {
 				return nil, err
 			}

@@ -10,32 +10,35 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"corvale.example/harrowgate/internal/archive/volume"
 	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/backup/catalog"
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/archived"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
-// The store may have the only copy of the archive, and reading all of that takes too long. So it is listed. The names
-// show whether a volume is whole, without any key: its head's says which entries it has, and how many objects of pages.
+// The store may have the only copy of the archive, and reading all of that takes too long. So it is listed, and each volume's table is compared with the listing.
+// Where the key of a volume is not at hand the names must do: its head's says which entries it has, and how many objects of pages.
 
 // losses are what a writer knows to be missing from the volumes that it has stored.
 type losses struct {
 	suspected atomic.Bool // the store should be listed
 
 	mu      sync.Mutex
-	damaged []string // objects, by the last report of Verify
+	damaged []string        // objects, by the last report of Verify
+	noted   archived.Claims // entries that it found lost
 	lost    archived.Claims
 	first   map[int]string // describes each group's first missing object
 }
 
 func (l *losses) suspect() { l.suspected.Store(true) }
 
-func (l *losses) noteDamaged(names []string) {
+func (l *losses) noteReport(found *findings) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !slices.Equal(names, l.damaged) {
-		l.damaged = names
+	if !slices.Equal(found.Archive, l.damaged) || !slices.Equal(found.Lost, l.noted) {
+		l.damaged, l.noted = found.Archive, found.Lost
 		l.suspect()
 	}
 }
@@ -61,17 +64,14 @@ func (l *losses) mended(entries archived.Claim) {
 // ListArchive looks for the objects of the volumes that have archived entries. It reports whether there are any, and whether they are whole.
 func (w *Writer) ListArchive(ctx context.Context) (listed, whole bool, _ error) {
 	l, all := &w.losses, w.Catalog()
-	l.mu.Lock()
-	store := withoutObjects{w.store, slices.Concat(l.damaged, all.Unsound)}
-	l.mu.Unlock()
 	read := w.askVolumes(ctx, all) // first, so that the listing has their objects
-	found, lost, err := findLost(ctx, store, all)
+	found, lost, err := w.archive(all).findLost(ctx, all, read...)
 	if err != nil {
 		return true, false, err
 	}
 	first, whole := map[int]string{}, len(lost) == 0
 	for _, entries := range slices.Backward(lost) {
-		first[entries.Group] = found.describeLack(entries)
+		first[entries.Group] = found.describeLack(entries, 0)
 	}
 	for group := 0; group < len(read) && found != nil; group++ {
 		missed, err := w.missedBy(ctx, group, read[group], found)
@@ -88,10 +88,18 @@ func (w *Writer) ListArchive(ctx context.Context) (listed, whole bool, _ error) 
 	return found != nil, whole, nil
 }
 
-// findLost lists a store, unless its catalog needs no volume. It returns the entries that have lost theirs.
-func findLost(ctx context.Context, store bucket.Store, before *catalog.Catalog) (*stock, archived.Claims, error) {
+// archive returns the writer's store for reading, with the damage that it knows of.
+func (w *Writer) archive(all *catalog.Catalog) *Archive {
+	w.losses.mu.Lock()
+	defer w.losses.mu.Unlock()
+	return &Archive{Store: w.store, Damaged: slices.Concat(w.losses.damaged, all.Unsound)}
+}
+
+// findLost lists the store, unless its catalog needs no volume. It returns the entries that have lost theirs.
+// The readings give it the keys of some volumes.
+func (a *Archive) findLost(ctx context.Context, before *catalog.Catalog, read ...reading) (*stock, archived.Claims, error) {
 	owedBy := func(all *catalog.Catalog) (archived.Claims, error) {
-		holds, err := readHolds(ctx, store, all.Holds)
+		holds, err := readHolds(ctx, a.Store, all.Holds)
 		if IsDamage(err) { // which pruning and verify report
 			err = nil
 		}
@@ -101,11 +109,15 @@ func findLost(ctx context.Context, store bucket.Store, before *catalog.Catalog) 
 	if err != nil || len(owed) == 0 {
 		return nil, nil, err
 	}
-	found, err := listVolumes(ctx, store, true)
+	var known []archived.Volume
+	for _, r := range read {
+		known = append(known, r.volumes...)
+	}
+	found, err := a.stockOf(ctx, owed, known)
 	if err != nil {
 		return nil, nil, err
 	}
-	after, _, err := readCatalog(ctx, store)
+	after, _, err := readCatalog(ctx, a.Store)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -113,23 +125,35 @@ func findLost(ctx context.Context, store bucket.Store, before *catalog.Catalog) 
 	return found, owed.Within(still...).Without(found.sound()...), err
 }
 
-// LackedHeads describes the first stretch of some claims for which a store has no volume, or returns nothing. It lists only the heads.
-func LackedHeads(ctx context.Context, store bucket.Store, claims archived.Claims) (lacked string, _ error) {
-	found, err := listVolumes(ctx, store, false)
+// stockOf lists the store, and follows the volumes of some entries.
+func (a *Archive) stockOf(ctx context.Context, entries archived.Claims, known []archived.Volume) (*stock, error) {
+	found, err := listVolumes(ctx, withoutObjects{a.Store, a.Damaged})
+	if err != nil {
+		return nil, err
+	}
+	return found, found.followAll(ctx, a, entries, known)
+}
+
+// LacksEntries is Lacks for a caller that has no labels. It describes the first object that is lacking, or returns nothing.
+func (a *Archive) LacksEntries(ctx context.Context, entries archived.Claims) (object string, _ error) {
+	s, err := a.newSurvey(ctx, 0, nil)
+	if err == nil {
+		err = s.followAll(ctx, a, entries, nil)
+	}
 	if err != nil {
 		return "", err
-	} else if lacked := claims.Without(found.sound()...); len(lacked) > 0 {
-		return found.describeLack(lacked[0]), nil
+	} else if lacked := entries.Without(s.sound()...); len(lacked) > 0 {
+		return s.describeLack(lacked[0], 0), nil
 	}
 	return "", nil
 }
 
 // A stock is the volumes that a store has.
 type stock struct {
-	volumes []listedVolume
-	// These are set by a deep listing. The hashes are those of the names of all objects with entries, in order.
+	listed  bucket.Store // whose listings leave out what is known to be damaged
+	volumes []*listedVolume
 	entries map[series]archived.Claims
-	hashes  []uint64
+	hashes  []uint64 // of the names of all objects with entries, in order
 }
 
 // A series is the objects with entries that one volume may lead to.
@@ -155,13 +179,22 @@ func (s series) prefix() string {
 // A listedVolume is a head that a store has.
 type listedVolume struct {
 	catalog.Piece
-	has  archived.Claims // its entries that can be read
-	page string          // the first of its objects of pages that is missing
+	has  archived.Claims // its entries that can be read; only by the names until it is followed
+	page string          // the first of its head and its objects of pages that is missing or damaged
+
+	following sync.Mutex
+	followed  bool
+	label     volume.Label // but for its Sum
+	flaws     []flaw
 }
 
-// listVolumes lists the heads, and with deep all other objects too.
-func listVolumes(ctx context.Context, store bucket.Store, deep bool) (*stock, error) {
-	s, pages := &stock{entries: map[series]archived.Claims{}}, map[catalog.Piece]bool{}
+func (v *listedVolume) entries() archived.Claim {
+	return archived.Claim{Group: v.Group, First: v.First, Last: v.Last}
+}
+
+// listVolumes lists the heads first, since those are stored last.
+func listVolumes(ctx context.Context, store bucket.Store) (*stock, error) {
+	s, pages := &stock{listed: store, entries: map[series]archived.Claims{}}, map[catalog.Piece]bool{}
 	for _, prefix := range catalog.PiecePrefixes {
 		for name, err := range store.List(ctx, prefix, "") {
 			p, ok := catalog.ParsePiece(name)
@@ -171,20 +204,16 @@ func listVolumes(ctx context.Context, store bucket.Store, deep bool) (*stock, er
 				return nil, err
 			case !ok || p.Tag == 0:
 			case prefix == catalog.VolumePrefix:
-				s.volumes = append(s.volumes, listedVolume{Piece: p, has: archived.Claims{own}})
+				s.volumes = append(s.volumes, &listedVolume{Piece: p, has: archived.Claims{own}})
 			case prefix == catalog.PagesPrefix:
 				pages[p] = true
 			default:
 				s.entries[seriesOf(p)], s.hashes = joined(s.entries[seriesOf(p)], own), append(s.hashes, xxh3.HashString(name))
 			}
 		}
-		if !deep { // the heads come first
-			return s, nil
-		}
 	}
 	slices.Sort(s.hashes)
-	for i := range s.volumes {
-		v := &s.volumes[i]
+	for _, v := range s.volumes {
 		v.has = v.has.Within(s.entries[seriesOf(v.Piece)]...)
 		for number := range v.Latest.UnixMilli() {
 			if page := (catalog.Piece{Prefix: catalog.PagesPrefix, Chain: v.Chain, First: v.First, Last: v.Last, Group: v.Group, Tag: v.Tag}).Numbered(number); !pages[page] {
@@ -216,22 +245,34 @@ func (s *stock) sound() (all archived.Claims) {
 
 // around returns the volumes of a group that have an op, if they are whole.
 func (s *stock) around(group int, op vsr.Op) (volumes []*listedVolume) {
-	for i := range s.volumes {
-		if v := &s.volumes[i]; v.Group == group && v.First <= op && op <= v.Last {
+	for _, v := range s.volumes {
+		if v.Group == group && v.First <= op && op <= v.Last {
 			volumes = append(volumes, v)
 		}
 	}
 	return volumes
 }
 
-// describeLack names the object that is missing for the first of some entries.
-func (s *stock) describeLack(lacked archived.Claim) string {
+// describeLack names the object that is missing for the first of some entries that have numbers above spent.
+func (s *stock) describeLack(lacked archived.Claim, spent wire.Commit) string {
 	volumes := s.around(lacked.Group, lacked.First)
 	if len(volumes) == 0 {
 		return fmt.Sprintf("the object under %s whose volume has entry %d of group %d", catalog.VolumePrefix, lacked.First, lacked.Group)
-	} else if volumes[0].page != "" {
-		return volumes[0].page
+	}
+	for _, own := range volumes {
+		if page, flaws := own.findings(); page != "" {
+			return page
+		} else if at := slices.IndexFunc(flaws, func(f flaw) bool { return f.Last >= lacked.First && (spent == 0 || f.Commit > spent) }); at >= 0 {
+			return flaws[at].object
+		}
 	}
 	_, after := catalog.ObjectsFrom(seriesOf(volumes[0].Piece).prefix(), volumes[0].Chain, lacked.First)
 	return fmt.Sprintf("the object with entry %d, whose name is %s-* or soon after that", lacked.First, after)
+}
+
+// findings may be called while another goroutine follows the volume.
+func (v *listedVolume) findings() (page string, _ []flaw) {
+	v.following.Lock()
+	defer v.following.Unlock()
+	return v.page, v.flaws
 }

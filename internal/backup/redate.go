@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"corvale.example/harrowgate/internal/backup/catalog"
@@ -21,7 +22,15 @@ func (a *Archive) Plans(ctx context.Context, all *catalog.Catalog, until time.Ti
 			return nil, err
 		}
 	}
-	return all.Plans(until)
+	plans, err := all.Plans(until)
+	if err != nil && len(all.Owed()) > 0 { // its text lists the other times
+		if whole, _, failure := a.wholeTimes(ctx, all); failure != nil {
+			err = fmt.Errorf("the backup cannot restore %s", until.UTC().Format(catalog.TimeLayout))
+		} else if _, fewer := whole.Plans(until); fewer != nil {
+			err = fewer
+		}
+	}
+	return plans, err
 }
 
 // FindFalls rereads the whole of each chain in which the date may have fallen unnoted. It passes over damage.

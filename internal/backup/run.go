@@ -72,10 +72,7 @@ func (j Job) Run(ctx context.Context) (*Writer, error) {
 		renewed, _ := pki.Load(first.File) // a folder with the authority's key needs no such file
 		return cmp.Or(renewed, first)
 	}
-	settings := Settings{j.Cluster.ID.String(), j.Cluster.GroupMap().Roots, j.Recipients, j.Keep, operator, j.finder.format, j.finder.isArchive, nil}
-	if j.Follow { // no other reports to the cluster
-		settings.Volumes = j.finder.volumes
-	}
+	settings := Settings{j.Cluster.ID.String(), j.Cluster.GroupMap().Roots, j.Recipients, j.Keep, operator, j.finder.format, j.finder.isArchive, j.finder.volumes}
 	w, err := NewWriter(bucket.Patient(j.Store, refusalPatience), settings)
 	if err != nil {
 		return nil, err

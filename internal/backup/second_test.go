@@ -84,11 +84,12 @@ func (s *second) restores(op vsr.Op) bool {
 		return true
 	}
 	spent, before := list.Proved()[0].After, list.Proved()
-	relistings, lacked, err := from.Relistings(t.Context(), list, spent, true)
+	relistings, lacks, err := from.Relistings(t.Context(), list.Proved(), spent)
+	relistings = append(relistings, list.Drops("")...)
 	for i := 0; i < len(relistings) && err == nil; i++ {
 		list, err = list.Relist(relistings[i], spent)
 	}
-	if s.must(err); lacked != "" {
+	if s.must(err); len(lacks) > 0 {
 		return false
 	} else if !slices.Equal(list.Stores(), []string{"second"}) {
 		t.Fatalf("after op %d the state reads %q", op, list.Stores())

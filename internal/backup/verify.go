@@ -83,7 +83,7 @@ func (a *Archive) verify(ctx context.Context, all *catalog.Catalog) (Verdict, er
 			v.found.Archive = append(v.found.Archive, d.Object)
 		}
 	}
-	sound, lost, err := a.verifyArchive(ctx, all, &v)
+	stocked, err := a.verifyArchive(ctx, all, &v)
 	if err != nil {
 		return v, err
 	}
@@ -106,19 +106,18 @@ func (a *Archive) verify(ctx context.Context, all *catalog.Catalog) (Verdict, er
 	all.SetDamage(catalog.ByListing, nil)
 	all.SetDamage(catalog.ByReading, v.found.Damage)
 	v.found.Damage = slices.DeleteFunc(v.found.Damage, func(d catalog.Damage) bool { return !now.Concerns(d) })
-	v.conclude(all, all.WholeTimes(sound, lost))
+	v.conclude(all, all.WholeTimes(stocked.sound, stocked.dates))
 	v.Bytes = a.BytesRead() - before
 	return v, nil
 }
 
 // verifyArchive checks the objects that volumes need and no chain lists. Those may be the only copy of unread records.
-// It returns the arguments of Catalog.WholeTimes.
-func (a *Archive) verifyArchive(ctx context.Context, all *catalog.Catalog, v *Verdict) (archived.Claims, map[archived.Claim]time.Time, error) {
+func (a *Archive) verifyArchive(ctx context.Context, all *catalog.Catalog, v *Verdict) (stocktaking, error) {
 	holds, err := readHolds(ctx, a.Store, all.Holds)
 	if v.Holds = slices.Sorted(maps.Keys(holds)); IsDamage(err) {
 		v.Faults = append(v.Faults, err.Error()+"; nothing is pruned until it is deleted")
 	} else if err != nil {
-		return nil, nil, err
+		return stocktaking{}, err
 	}
 	keeper, owed := all.Keeper(slices.Collect(maps.Values(holds))...), all.Owed()
 	for _, err := range ahead(ctx, func(yield func(func(context.Context) (int, error)) bool) {
@@ -143,35 +142,12 @@ func (a *Archive) verifyArchive(ctx context.Context, all *catalog.Catalog, v *Ve
 		if d, is := errors.AsType[*DamageError](err); is && errors.Is(d, bucket.ErrDamaged) {
 			v.Faults, v.found.Archive = append(v.Faults, err.Error()+`, and the archive may need it; delete it once "archive switch" has replaced it`), append(v.found.Archive, d.Object)
 		} else if err != nil && !is { // one that is missing now has just been pruned
-			return nil, nil, err
+			return stocktaking{}, err
 		}
 	}
-	found, lost, err := findLost(ctx, withoutObjects{a.Store, v.found.Archive}, all)
-	unarchived := map[archived.Claim]time.Time{}
-	for i, entries := range lost {
-		if i == 0 || lost[i-1].Group != entries.Group {
-			v.Faults = append(v.Faults, "the archive lacks "+found.describeLack(entries))
-		}
-		if err == nil {
-			unarchived[entries], err = a.dateBefore(ctx, all, entries)
-		}
-	}
-	// What was pruned during the listing is no loss.
-	return all.Owed().Without(lost...).With(found.sound()...), unarchived, err
-}
-
-// dateBefore returns a time through which no state can have archived some entries, since the piece with the first had yet to end.
-func (a *Archive) dateBefore(ctx context.Context, all *catalog.Catalog, entries archived.Claim) (time.Time, error) {
-	for _, ch := range all.Of(entries.Group) {
-		for r, err := range runsOf(ctx, a.Store, ch.Number, max(entries.First, ch.First), min(entries.First, ch.Head)) {
-			if err != nil {
-				return time.Time{}, err
-			} else if r.piece != nil {
-				return r.piece.Latest.Add(-time.Millisecond), nil
-			}
-		}
-	}
-	return time.UnixMilli(0), nil
+	stocked, err := (&Archive{Store: a.Store, Keys: a.Keys, Damaged: v.found.Archive}).takeStock(ctx, all)
+	v.Faults, v.found.Lost = append(v.Faults, stocked.faults...), stocked.lost
+	return stocked, err
 }
 
 // verifySpares names the damaged ones of the objects beside the catalog. They may be missing, as in a backup's first minute.

@@ -258,6 +258,12 @@ func (t *term) copyVolume(ctx context.Context, source entrySource, chain int, wa
 		}
 		return nil
 	})
+	if len(batches.entries) > 0 { // the source has ended early
+		batched = append(batched, batches.take())
+	}
+	if len(batched) > 0 && !errors.Is(err, moving.ErrLeftBehind) {
+		err = cmp.Or(err, flush())
+	}
 	if errors.Is(err, moving.ErrLeftBehind) { // the records have been read meanwhile
 		return volume.Label{}, nil
 	} else if errors.Is(err, errVolumeIsFull) {

@@ -23,20 +23,38 @@ type Finder func(op vsr.Op) iter.Seq2[Label, error]
 
 // Cover returns labels that together have a label's entries, in order. It leaves out those of the first that have no number above spent.
 // It reads only the first and last block of each, and so follows the hash chain back from the label's sum.
-func Cover(of Label, spent wire.Commit, find Finder, s Source) (labels []Label, _ error) {
+// With an error it returns the labels of the last entries, as far back as it has come.
+func Cover(of Label, spent wire.Commit, find Finder, s Source) (labels []Label, err error) {
 	for rest := of; rest.Last >= of.First; {
-		l, parent, err := coverEnd(rest, spent, find, s)
-		if err != nil {
-			return nil, err
+		var l Label
+		if l, rest.Sum, err = coverEnd(rest, spent, find, s); err != nil {
+			break
 		}
 		if labels = append(labels, l); spent > 0 && l.After <= spent {
 			break
 		}
-		rest.Last, rest.Sum = l.First-1, parent
+		rest.Last = l.First - 1
 	}
-	labels[0].Stamp = of.Stamp
+	if len(labels) > 0 {
+		labels[0].Stamp = of.Stamp
+	}
 	slices.Reverse(labels)
-	return labels, nil
+	return labels, err
+}
+
+// EndingAt returns a label that ends at one of another's entries. Its Stamp is zero unless that entry's block has one.
+func EndingAt(s Source, l Label, op vsr.Op) (Label, error) {
+	r, err := Open(s, &l)
+	if err != nil {
+		return l, err
+	}
+	entries, err := r.blockThrough(op)
+	if err != nil {
+		return l, err
+	}
+	end := spanOf(entries)
+	l.Last, l.Commit, l.Stamp, l.Sum = op, end.Commit, end.Stamp, entries[len(entries)-1].Sum
+	return l, nil
 }
 
 // coverEnd returns the label of the last of some entries, and the sum of the entry before those.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 
 	"golang.org/x/sync/errgroup"
 
@@ -115,4 +116,33 @@ func ReadFrom(s Source, l *Label, op vsr.Op, bytes int64) ([]vsr.Entry, error) {
 		return nil, err
 	}
 	return entries[op-rows[0].First:], nil
+}
+
+// Blocks gives a label's entries from one op through another, a block at a time.
+// It gives an error in place of a damaged block or of a missing object, and can go on after that.
+func Blocks(s Source, l Label, from, through vsr.Op) iter.Seq2[[]vsr.Entry, error] {
+	return func(yield func([]vsr.Entry, error) bool) {
+		r, err := Open(s, &l)
+		var rows []Row
+		if err == nil {
+			rows, err = r.Rows()
+		}
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		missing := ""
+		for _, row := range rows {
+			if row.First, row.Last = max(row.First, from), min(row.Last, through); row.First > row.Last || row.Name == missing {
+				continue
+			}
+			entries, err := r.Entries(row)
+			if errors.Is(err, blocks.ErrMissing) {
+				missing = row.Name
+			}
+			if !yield(entries, err) {
+				return
+			}
+		}
+	}
 }

@@ -158,6 +158,18 @@ func (c *Catalog) WholeTimes(sound archived.Claims, lost map[archived.Claim]time
 	return whole
 }
 
+// ArchiveOf returns all the entries that a state of a plan may read from the archive, or none if the cluster has never had one.
+func (c *Catalog) ArchiveOf(plan Plan) (claims archived.Claims) {
+	logged := archived.Claim{Group: plan.Chain.Group, First: plan.Chain.Head + 1}
+	for _, b := range plan.Bases {
+		claims, logged.First = claims.With(b.Claims...), min(logged.First, b.Needs)
+	}
+	if len(claims) == 0 && !slices.ContainsFunc(c.Groups, func(g Group) bool { return len(g.Archived) > 0 }) {
+		return nil
+	}
+	return claims.With(logged).Before(plan.Chain.Head + 1)
+}
+
 // A Keeper applies the rule to one stored catalog.
 type Keeper struct {
 	*Catalog

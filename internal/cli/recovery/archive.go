@@ -3,12 +3,10 @@ package recovery
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,49 +19,8 @@ import (
 	"corvale.example/harrowgate/internal/replica/archived"
 )
 
-// holdTimeout bounds the work in one store, for one group.
-const holdTimeout = time.Minute
-
-// keepArchive has each store keep what one group of a successor needs of it, and notes the outcome in the report.
-func keepArchive(ctx context.Context, successor config.ID, group int, report *salvage.Report) {
-	for i := range report.Archive {
-		shared := &report.Archive[i]
-		text, _ := json.Marshal(shared)
-		ctx, cancel := context.WithTimeoutCause(ctx, holdTimeout, errSilentStore)
-		printed, err := runApart(ctx, "backup", "hold", "--", successor.String(), strconv.Itoa(group), string(text))
-		if cancel(); err == nil {
-			err = json.Unmarshal([]byte(printed), shared)
-		}
-		if err != nil {
-			shared.Trouble = err.Error()
-		}
-	}
-}
-
-func keepArchives(ctx context.Context, successor config.ID, groups []salvage.Restored) {
-	for i := range groups {
-		keepArchive(ctx, successor, groups[i].Group, &groups[i].Report)
-	}
-}
-
-func newHoldCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:    "hold CLUSTER GROUP JSON",
-		Short:  "Do the part of going back in time that keeps an archive from being pruned",
-		Hidden: true,
-		Args:   cobra.ExactArgs(3),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			var successor config.ID
-			var shared salvage.SharedArchive
-			group, err := strconv.Atoi(args[1])
-			if err = errors.Join(err, successor.UnmarshalText([]byte(args[0])), json.Unmarshal([]byte(args[2]), &shared)); err != nil {
-				return err
-			}
-			shared.Keep(cmd.Context(), successor, group)
-			return json.NewEncoder(cmd.OutOrStdout()).Encode(shared)
-		},
-	}
-}
+// relistTimeout is added to a command's own, for logging the volumes of a switch.
+const relistTimeout = time.Minute
 
 func newArchiveCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -102,7 +59,7 @@ Nothing is deleted. Where newer records go is set by "retention --archive".`,
 		reports := make([]salvage.Report, len(op.Groups))
 		var lacks error
 		for group := range reports {
-			if err := switchArchive(ctx, op, group, from, &reports[group]); err != nil {
+			if err := switchArchive(ctx, op, group, from, func(archived.Volume) bool { return true }, &reports[group]); err != nil {
 				return fmt.Errorf("group %d: %w", group, err)
 			} else if lacked := reports[group].Unarchived; lacked != "" {
 				lacks = fmt.Errorf("group %d still reads some records where it did, since this backup lacks %s", group, lacked)
@@ -126,52 +83,43 @@ Nothing is deleted. Where newer records go is set by "retention --archive".`,
 	})
 }
 
-// switchArchive has a running group read its archive from a backup, as far as that has it. It notes the outcome in the report.
-func switchArchive(ctx context.Context, op *cli.Operator, group int, from *backup.Archive, report *salvage.Report) error {
-	volumes := func() (archived.List, wire.Commit, error) {
-		ctx, cancel := context.WithTimeout(ctx, op.Timeout)
-		defer cancel()
-		return op.Groups[group].Volumes(ctx)
-	}
+func askVolumes(ctx context.Context, op *cli.Operator, group int) (archived.List, wire.Commit, error) {
+	ctx, cancel := context.WithTimeout(ctx, op.Timeout)
+	defer cancel()
+	return op.Groups[group].Volumes(ctx)
+}
+
+// switchArchive has a running group read the chosen volumes of its archive from a backup, as far as that has them. It notes the outcome in the report.
+func switchArchive(ctx context.Context, op *cli.Operator, group int, from *backup.Archive, chosen func(archived.Volume) bool, report *salvage.Report) error {
 	all, err := from.Catalog(ctx)
 	if err != nil {
 		return err
 	}
-	list, spent, err := volumes()
-	if err == nil {
-		err = from.Inspect(ctx, list, spent)
-	}
+	list, spent, err := askVolumes(ctx, op, group)
 	if err != nil {
 		return err
 	}
-	relistings, lacked, err := from.Relistings(ctx, list, spent, all.Cluster != op.Cluster.ID.String())
+	relistings, lacks, err := from.Relistings(ctx, slices.DeleteFunc(slices.Clone(list.Proved()), func(v archived.Volume) bool { return !chosen(v) }), spent)
 	if err != nil {
 		return err
 	}
-	if err := op.Groups[group].TryRelistings(ctx, relistings); err != nil {
-		return fmt.Errorf("nothing was changed, since most replicas cannot read %s:\n%w", cli.Quote(from.Store.String()), err)
+	kept, err := readyStore(ctx, op, group, from, list, relistings)
+	if err != nil {
+		return err
 	}
-	kept := salvage.SharedArchive{Store: from.Store.String()}
-	for _, r := range relistings {
-		if len(r.Labels) > 0 {
-			kept.Claims = kept.Claims.With(archived.Claim{Group: list.All()[archived.Search(list.All(), r.Last)].Group, First: r.Labels[0].First, Last: r.Last})
-		}
+	if all.Cluster != op.Cluster.ID.String() {
+		relistings = append(relistings, slices.DeleteFunc(list.Drops(kept.Store), func(r archived.Relisting) bool { return !chosen(archived.Volume{Store: r.Store}) })...)
 	}
-	if len(kept.Claims) > 0 {
-		if kept.Keep(ctx, op.Cluster.ID, group); kept.Trouble != "" {
-			return fmt.Errorf("nothing was changed, since that store may not keep the records: %s", kept.Trouble)
-		}
-	}
-	committing, cancel := context.WithTimeout(ctx, op.Timeout+holdTimeout)
+	committing, cancel := context.WithTimeout(ctx, op.Timeout+relistTimeout)
 	defer cancel()
 	if err = op.Groups[group].Relist(committing, relistings); err == nil {
-		list, _, err = volumes()
+		list, _, err = askVolumes(ctx, op, group)
 	}
 	if err != nil {
 		return err
 	}
 	known := append([]salvage.SharedArchive{kept}, report.Archive...)
-	report.Archive, report.Unarchived = salvage.SharedArchives(list), lacked
+	report.Archive, report.Unarchived = salvage.SharedArchives(list), lacks.String()
 	for i := range report.Archive {
 		for _, k := range known {
 			if s := &report.Archive[i]; s.Store == k.Store {
@@ -182,12 +130,38 @@ func switchArchive(ctx context.Context, op *cli.Operator, group int, from *backu
 	return nil
 }
 
+// readyStore fails unless most replicas can read the store that some relistings name, and that will keep their entries.
+func readyStore(ctx context.Context, op *cli.Operator, group int, from *backup.Archive, list archived.List, relistings []archived.Relisting) (salvage.SharedArchive, error) {
+	kept := salvage.SharedArchive{Store: from.Store.String()}
+	if err := op.Groups[group].TryRelistings(ctx, relistings); err != nil {
+		return kept, fmt.Errorf("nothing was changed, since most replicas cannot read %s:\n%w", cli.Quote(kept.Store), err)
+	}
+	for _, r := range relistings {
+		for _, l := range r.Labels {
+			kept.Claims = kept.Claims.With(archived.Claim{Group: list.All()[archived.Search(list.All(), r.Last)].Group, First: l.First, Last: l.Last})
+		}
+	}
+	if len(kept.Claims) == 0 {
+		return kept, nil
+	}
+	err := kept.Keep(ctx, from.Store, op.Cluster.ID, group)
+	if err == nil && kept.Trouble != "" {
+		err = errors.New(kept.Trouble)
+	}
+	if err != nil {
+		return kept, fmt.Errorf("nothing was changed, since that store may not keep the records: %w", err)
+	}
+	return kept, nil
+}
+
 // readArchiveFromBackup has a promoted standby, which has its parent's list of volumes, read them from the backup that it followed.
-// unopened is why that could not be opened.
+// It leaves alone those that have moved to any other store since. unopened is why the backup could not be opened.
 func readArchiveFromBackup(ctx context.Context, op *cli.Operator, url string, from *backup.Archive, unopened error, groups []salvage.Restored) {
 	for i := range groups {
 		report := &groups[i].Report
-		if !slices.ContainsFunc(report.Archive, func(s salvage.SharedArchive) bool { return s.Store != url }) {
+		inherited := report.Archive
+		// Within one store a switch only mends, which is no reason to wait for a store that has not just answered.
+		if !slices.ContainsFunc(inherited, func(s salvage.SharedArchive) bool { return s.Store != url || s.Hold != "" }) {
 			continue
 		}
 		err := unopened
@@ -195,11 +169,13 @@ func readArchiveFromBackup(ctx context.Context, op *cli.Operator, url string, fr
 			err = op.Connect(op.Timeout)
 		}
 		if err == nil {
-			err = switchArchive(ctx, op, groups[i].Group, from, report)
+			err = switchArchive(ctx, op, groups[i].Group, from, func(v archived.Volume) bool {
+				return slices.ContainsFunc(inherited, func(s salvage.SharedArchive) bool { return s.Store == v.Store })
+			}, report)
 			op.Groups.Close()
 		}
 		if err != nil {
-			op.Warn(fmt.Errorf("group %d still reads its archived records from the old cluster's archive (%w); to end that, run: harrowgate archive switch --dir %s --from %s",
+			op.Warn(fmt.Errorf("group %d still reads its archived records as the old cluster did (%w); to end that, run: harrowgate archive switch --dir %s --from %s",
 				groups[i].Group, err, cli.ShellWords(op.Cluster.Dir), cli.ShellWords(url)))
 		}
 	}
@@ -207,19 +183,10 @@ func readArchiveFromBackup(ctx context.Context, op *cli.Operator, url string, fr
 
 func writeArchive(w io.Writer, report salvage.Report) {
 	if report.Unarchived != "" {
-		fmt.Fprintf(w, "The backup LACKS some archived records, first %s. A reader of those stops unless the store below has them.\n", report.Unarchived)
+		fmt.Fprintf(w, "The backup LACKS some archived records: %s. A reader of those stops unless the store below has them.\n", report.Unarchived)
 	}
 	for _, s := range report.Archive {
 		fmt.Fprintf(w, "%s of its older records were not copied. Its replicas read them from %s, so keep that.\n", config.Size(s.Bytes).Rounded(), cli.Quote(s.Store))
 		writeHold(w, s)
-	}
-}
-
-func writeHold(w io.Writer, s salvage.SharedArchive) {
-	if s.Hold != "" {
-		fmt.Fprintf(w, "The object %s there keeps them from being pruned. Delete it once they have been read, or if you give this cluster up.\n", s.Hold)
-	}
-	if s.Trouble != "" {
-		fmt.Fprintf(w, "They may NOT all be there: %s. Stop any backup that prunes that store.\n", s.Trouble)
 	}
 }

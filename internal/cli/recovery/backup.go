@@ -13,7 +13,6 @@ import (
 
 	"corvale.example/harrowgate/internal/backup"
 	"corvale.example/harrowgate/internal/backup/bucket"
-	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/cli"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
@@ -76,12 +75,24 @@ none of the cluster's keys, so keep a copy of cluster.toml and authority/ elsewh
 		} else if err != nil {
 			return err
 		}
-		offer := writer.Catalog().Offer((*catalog.Catalog).Times)
-		return op.Print(map[string]any{"bytes": writer.Written(), "times": cli.OrEmpty(offer.Times)}, func(w io.Writer) {
-			fmt.Fprintf(w, "Stored %v in %v, which now has all that the cluster had when this began.\n", config.Size(writer.Written()).Rounded(), job.Store)
-			fmt.Fprintf(w, "With --until it can restore %v.\n", offer)
-		})
+		return printOffer(ctx, op.Output, job.Store, writer)
 	})
+}
+
+// printOffer ends a backup that does not follow. It fails if the store has lost archived records.
+func printOffer(ctx context.Context, out *cli.Output, store bucket.Store, writer *backup.Writer) error {
+	offer, faults, err := writer.Offer(ctx)
+	if err != nil {
+		return fmt.Errorf("the log is stored, but the store has not said whether it has the archived records: %w", err)
+	}
+	has := ", which now has all that the cluster had when this began"
+	if len(faults) > 0 {
+		has, err = "", fmt.Errorf(`%s; "harrowgate backup verify" names all that is lost`, faults[0])
+	}
+	return errors.Join(out.Print(map[string]any{"bytes": writer.Written(), "times": cli.OrEmpty(offer.Times)}, func(w io.Writer) {
+		fmt.Fprintf(w, "Stored %v in %v%s.\n", config.Size(writer.Written()).Rounded(), store, has)
+		fmt.Fprintf(w, "With --until it can restore %v.\n", offer)
+	}), err)
 }
 
 // showReading tells every few seconds how much of a backup has been read, until stop.

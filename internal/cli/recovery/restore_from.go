@@ -49,6 +49,7 @@ Start the new cluster, and then run "harrowgate restore finish".`,
 	untilText := cmd.Flags().String("until", "", "leave out what was logged after this `time` (2027-01-06T14:30:00Z), date in UTC, or so long ago (90m)")
 	afterFall := cmd.Flags().Bool("after-clocks-fell", false, "if the replicas' clocks were set back, so that the time of --until came again, take the last")
 	replace := cmd.Flags().Bool("replace-parent", false, "state that the new cluster replaces the old, which then stops if it comes back")
+	withoutMissing := cmd.Flags().Bool("without-missing-records", false, "go on although the backup lacks archived records; the new cluster looks for those in the old archive")
 	olderAuthority, revoked := addOlderAuthorityFlag(cmd), addRevocationsFlags(cmd)
 	cmd.AddCommand(newRestoreFinishCommand())
 	return cli.OnFolder(cmd, func(ctx context.Context, op *cli.Operator, _ []string) error {
@@ -59,6 +60,7 @@ Start the new cluster, and then run "harrowgate restore finish".`,
 		if restore.OlderAuthority, restore.AfterFall, restore.Revoked = *olderAuthority, *afterFall, *revoked; *afterFall && *untilText == "" {
 			return errors.New("--after-clocks-fell needs --until")
 		}
+		restore.WithoutMissing = *withoutMissing
 		var until time.Time
 		if *untilText != "" {
 			if until, err = recordline.ParseSince(*untilText, time.Now()); err != nil || until.IsZero() {
@@ -73,12 +75,14 @@ Start the new cluster, and then run "harrowgate restore finish".`,
 		if err != nil && absent != nil {
 			_ = os.Remove(restore.Dir) // which Run has left empty
 		}
-		if backup.IsDamage(err) {
+		if _, lacks := errors.AsType[salvage.LackError](err); lacks {
+			return fmt.Errorf("%w.\nTo restore the wanted time without those records, add --without-missing-records", explainDamage(ctx, restore.From, until, err))
+		} else if backup.IsDamage(err) {
 			return explainDamage(ctx, restore.From, until, err)
 		} else if err != nil {
 			return err
 		}
-		keepArchives(ctx, successor.ID, groups)
+		keepArchives(ctx, op.Output, successor, groups)
 		if *replace {
 			postStatement(ctx, op.Output, restore.From.Store.String(), successor, putStatement)
 		}
@@ -132,7 +136,7 @@ func writeRestored(w io.Writer, successor config.Cluster, groups []salvage.Resto
 func explainDamage(ctx context.Context, archive *backup.Archive, until time.Time, damage error) error {
 	v, err := archive.Verify(ctx)
 	if err != nil {
-		return damage
+		return fmt.Errorf("nothing was restored, because %w", damage)
 	}
 	for _, span := range slices.Backward(v.Times) {
 		if until.IsZero() || span.Through.Before(until) {

@@ -70,7 +70,8 @@ func newStandbyStatusCommand() *cobra.Command {
 		Short: "Show how far each node of a standby has come",
 		Long: `Show how far each node of a standby has come.
 
-It exits non-zero unless every node could be promoted, and has the last 30 s.
+It exits non-zero unless every node could be promoted, has the last 30 s, and finds
+all of its archived records in the backup.
 It also fails if the copy of the old folder lacks credentials that were issued since.`,
 		Example: "  harrowgate standby status --dir west",
 		Args:    cobra.NoArgs,
@@ -82,7 +83,7 @@ It also fails if the copy of the old folder lacks credentials that were issued s
 		}
 		ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 		defer cancel()
-		c.Survey(ctx)
+		c.Inspect(ctx)
 		var unlisted error
 		parent, err := c.Parent(c.ParentCopy())
 		if err == nil {
@@ -147,7 +148,7 @@ Then run "harrowgate restore finish".`,
 		witnesses, found := witnessesOf(op, parent, salvage.Survivor{}, c.From()), make(chan salvage.Trace, 1)
 		go func() { found <- witnesses.read(ctx) }() // while the replicas wait for the same store
 		c.OlderAuthority, c.Seen = *olderAuthority, sync.OnceValue(func() salvage.Trace { return <-found })
-		c.Leave = witnesses.leaver(ctx)
+		c.Leave, c.Warn = witnesses.leaver(ctx), op.Warn
 		from, unopened := c.OpenBackup() // a node that starts deletes its key
 		groups, err := c.Promote(ctx, parent, *replace)
 		if c.Seen(); err != nil {
@@ -155,10 +156,12 @@ Then run "harrowgate restore finish".`,
 		}
 		started := make(chan error)
 		go func() { started <- awaitPromoted(ctx, op, c.Nodes, timeout.Duration) }()
+		var storing sync.WaitGroup // each may wait for the same silent store
 		if *replace {
-			postStatement(ctx, op.Output, c.From(), op.Cluster, putStatementApart)
+			storing.Go(func() { postStatement(ctx, op.Output, c.From(), op.Cluster, putStatementApart) })
 		}
-		keepArchives(ctx, op.Cluster.ID, groups)
+		keepArchives(ctx, op.Output, op.Cluster, groups)
+		storing.Wait()
 		for _, trouble := range c.Troubles {
 			op.Warn(trouble)
 		}

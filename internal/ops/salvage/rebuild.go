@@ -157,6 +157,9 @@ func (r *Rebuild) Head() vsr.Header { return r.found.Head }
 // Forks returns the map of groups that the log has, which is nil before the first split, and the highest lineup that it has planned.
 func (r *Rebuild) Forks() (*wire.Map, int) { return r.state.Splits().Map, int(r.state.Lineups().Given) }
 
+// Archiving returns what the state has in the archive.
+func (r *Rebuild) Archiving() broker.Archiving { return r.state.Archiving() }
+
 // Told returns how much of the register the log has.
 func (r *Rebuild) Told() registry.RegisterMark {
 	return registry.RegisterMark(r.state.Stats().Register)

@@ -33,6 +33,8 @@ type Restore struct {
 	Leave func(Trace)
 	// Revoked makes up for damage to the old replicas' revocations.
 	Revoked Replacement
+	// WithoutMissing goes on in spite of a LackError. The successor then looks for those records where the old cluster had them.
+	WithoutMissing bool
 }
 
 // Restored is what became of one group.
@@ -55,13 +57,20 @@ func (r Restore) Run(ctx context.Context, until time.Time, replace bool) (config
 		return shape, nil, err
 	}
 	groups := make([]Restored, len(plans))
+	var reserved reservation
+	defer func() { reserved.release(ctx) }()
 	successor, err := folders.CreateSuccessor(shape, r.Dir, from.newestAuthority(), func(c config.Cluster) error {
+		reserved = r.reserve(ctx, c.ID, plans)
 		err := from.furnish(c)
 		for group := 0; group < len(plans) && err == nil; group++ {
-			groups[group], err = from.restore(ctx, r.From, c, group, plans[group])
+			groups[group], err = from.restore(ctx, r, c, group, plans[group])
 		}
 		return err
 	}, func(c config.Cluster) error {
+		reserved.narrow(ctx, c.ID, groups)
+		if err := OweHolds(c, groups...); err != nil {
+			return err
+		}
 		from.record(c, reportsOf(groups)...)
 		return registry.Of(c).NoteBackup(r.From.Store.String())
 	})
@@ -132,7 +141,8 @@ func allFacts(ctx context.Context, from *backup.Archive, all *catalog.Catalog) (
 }
 
 // restore makes the data folders of one group.
-func (s source) restore(ctx context.Context, from *backup.Archive, c config.Cluster, group int, plan catalog.Plan) (_ Restored, err error) {
+func (s source) restore(ctx context.Context, r Restore, c config.Cluster, group int, plan catalog.Plan) (_ Restored, err error) {
+	from := r.From
 	s.place = c.Place(group, 0)
 	if err := vfs.MakeDir(c.DataDir(s.place)); err != nil {
 		return Restored{}, err
@@ -157,9 +167,8 @@ func (s source) restore(ctx context.Context, from *backup.Archive, c config.Clus
 		}
 		seam.Follow = append(seam.Follow, later...)
 	}
-	var lacked string
-	archive := rebuild.state.Archiving()
-	if seam.relist, lacked, err = from.Relistings(ctx, archive.List, archive.Spent, true); err != nil {
+	var lacks backup.Lacks
+	if seam.relist, lacks, err = r.relist(ctx, group, rebuild.Archiving()); err != nil {
 		return Restored{}, err
 	}
 	seam.Parent = plan.Chain.History
@@ -167,7 +176,7 @@ func (s source) restore(ctx context.Context, from *backup.Archive, c config.Clus
 	if err != nil {
 		return Restored{}, err
 	}
-	report.Unheld, report.Unread, report.Unreadable, report.Unarchived = found.Unheld, found.Unread, found.Unreadable, lacked
+	report.Unheld, report.Unread, report.Unreadable, report.Unarchived = found.Unheld, found.Unread, found.Unreadable, lacks.String()
 	err = errors.Join(formatJustEnough(c, s.place, report.Head.View), s.writeBlocklists(c, &report), s.writeNames(c, group, &report), report.writeWills(c, group))
 	return Restored{group, rebuild.Through, report, plan.Again}, err
 }

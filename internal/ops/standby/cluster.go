@@ -45,6 +45,8 @@ type Cluster struct {
 	Seen func() salvage.Trace
 	// Leave is as in salvage.Restore.
 	Leave func(salvage.Trace)
+	// Warn is told what the new cluster will lack, before Promote changes anything.
+	Warn func(error)
 
 	afresh bool // as noneStarted found at the start of Promote
 }
@@ -69,7 +71,7 @@ type Node struct {
 
 // Open returns the standby whose folder this is.
 func Open(folder config.Cluster) (c *Cluster, err error) {
-	c = &Cluster{folder: folder, Seen: func() salvage.Trace { return nil }}
+	c = &Cluster{folder: folder, Seen: func() salvage.Trace { return nil }, Warn: func(error) {}}
 	if c.mark, err = readMark(folder.Dir); errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf(`%s is not a folder that "harrowgate standby" has made`, folder.Dir)
 	}
@@ -112,6 +114,11 @@ func (c *Cluster) OpenBackup() (*backup.Archive, error) {
 
 // Survey asks every node how it stands.
 func (c *Cluster) Survey(ctx context.Context) { c.survey(ctx, c.Nodes) }
+
+// Inspect is Survey, but each replica first looks for its archived records again.
+func (c *Cluster) Inspect(ctx context.Context) {
+	askAll(ctx, holdTimeout, c.Nodes, pathStanding, func(*Node) any { return inquiry{Groups: c.folder.GroupCount(), Stock: true} })
+}
 
 func (c *Cluster) survey(ctx context.Context, nodes []*Node) {
 	askAll(ctx, holdTimeout, nodes, pathStanding, func(*Node) any { return inquiry{Groups: c.folder.GroupCount()} })
@@ -262,10 +269,10 @@ func (c *Cluster) Problem(n *Node) string {
 	case !n.Ready:
 		return "making its first copy"
 	case !n.isReplica:
-	case n.Through.IsZero():
+	case n.Through.IsZero() || n.Undated:
 		return "behind by an unknown time"
-	case time.Since(n.Through) > admin.BackupLate:
-		return fmt.Sprintf("%v behind", time.Since(n.Through).Round(time.Second))
+	case n.behind() > admin.BackupLate:
+		return fmt.Sprintf("%v behind", n.behind().Round(time.Second))
 	}
-	return ""
+	return n.Unarchived
 }

@@ -22,6 +22,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/salvage"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/blocklist"
+	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/past"
 	"corvale.example/harrowgate/internal/replica/store"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -50,6 +51,8 @@ type mirror struct {
 	served     bool         // see salvage.ErrServed
 	toldGroups atomic.Int64 // see inquiry
 	last       lastRound
+	stock      *stocktaker
+	pulse      pulse
 
 	archive *backup.Archive
 	rebuild *salvage.Rebuild // nil while the data folder is closed
@@ -62,7 +65,7 @@ type mirror struct {
 }
 
 func newMirror(replica config.Replica, log *slog.Logger, standing *atomic.Pointer[Standing]) (m *mirror, err error) {
-	m = &mirror{config: replica, log: log, standing: standing, orders: make(chan func())}
+	m = &mirror{config: replica, log: log, standing: standing, orders: make(chan func()), stock: newStocktaker()}
 	m.last.ctx, m.last.abandon = context.WithCancel(context.Background())
 	standing.Store(&Standing{})
 	m.names, _ = past.ReadNames(replica.Dir) // the backup has them too
@@ -145,6 +148,8 @@ func (m *mirror) publish(trouble string) {
 		if m.quiet.After(s.Through) {
 			s.Through = m.quiet
 		}
+		m.pulse.note(s.Through)
+		m.stock.note(m.archive, r.Archiving())
 	}
 	m.standing.Store(&s)
 }
@@ -292,6 +297,7 @@ func (m *mirror) close() (err error) {
 func (m *mirror) empty() error {
 	_ = m.close()
 	m.standing.Store(&Standing{})
+	m.stock.note(nil, broker.Archiving{})
 	files, _ := os.ReadDir(m.config.DataDir())
 	for _, file := range files {
 		if !file.IsDir() {

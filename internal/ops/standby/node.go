@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -65,6 +64,9 @@ func (n *node) wait(ctx context.Context, address, metrics string) error {
 		if err := n.stayWaiting(ctx, order.Hold && order.Withdraw); err != nil || n.mirror == nil {
 			return err
 		}
+		if order.Stock {
+			n.mirror.stock.refresh(ctx)
+		}
 		return n.mirror.inquire(ctx, order)
 	}))
 	mux.HandleFunc("POST "+pathStart, func(w http.ResponseWriter, r *http.Request) {
@@ -79,13 +81,14 @@ func (n *node) wait(ctx context.Context, address, metrics string) error {
 		mux.Handle("POST "+pathRead, respond(n.mirror.read))
 		mux.Handle("POST "+pathExtend, handle(n, n.mirror.extend))
 		tasks.Go(func() error { return n.mirror.follow(ctx) })
+		tasks.Go(func() error { n.mirror.stock.run(ctx); return nil })
 	}
 	tasks.Go(func() error {
 		return telemetry.ServeHTTP(ctx, tls.NewListener(listener, n.own.ServerTLS(pki.RoleAdmin)), mux, func(*http.Request) bool { return true }, n.log)
 	})
 	tasks.Go(func() error {
 		return telemetry.Serve(ctx, metrics, n.own, n.log, telemetry.Source[Standing]{
-			Read:    func(context.Context) (Standing, error) { return *n.standing.Load(), nil },
+			Read:    func(context.Context) (Standing, error) { return n.stand(), nil },
 			Ready:   func(Standing) error { return errWaiting },
 			Metrics: n.metrics,
 		})
@@ -105,15 +108,25 @@ func (n *node) stayWaiting(ctx context.Context, withdraw bool) error {
 	return nil
 }
 
+// stand returns the node's standing as it is now.
+func (n *node) stand() Standing {
+	s := *n.standing.Load()
+	if n.mirror != nil && s.Ready {
+		s.Unarchived = n.mirror.stock.problem()
+		s.Still, s.Undated = n.mirror.pulse.read()
+	}
+	return s
+}
+
 func (n *node) metrics(s Standing) []telemetry.Metric {
 	var behind float64
-	if !s.Through.IsZero() {
-		behind = time.Since(s.Through).Seconds()
+	if !s.Through.IsZero() && !s.Undated {
+		behind = s.behind().Seconds()
 	} else if n.mirror != nil {
 		behind = math.Inf(1)
 	}
 	return []telemetry.Metric{
-		telemetry.Flag("standby_ready", "Whether a standby's node could be promoted.", s.Ready && !s.Outgrown && !s.Incomplete),
+		telemetry.Flag("standby_ready", "Whether a standby's node could be promoted.", s.Ready && !s.Outgrown && !s.Incomplete && s.Unarchived == ""),
 		telemetry.Gauge("standby_behind_seconds", "The age of the last entry that a standby's replica has, or +Inf if that is not known.", behind),
 	}
 }

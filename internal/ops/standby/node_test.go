@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -17,6 +18,30 @@ func TestAnUnknownLagIsInfinite(t *testing.T) {
 	if behind := replica.metrics(Standing{})[1]; !math.IsInf(behind.Value, 1) {
 		t.Errorf("a replica that has no entry reports %+v", behind)
 	}
+}
+
+func TestAStandbyFallsBehindWhenItsBackupStopsThoughTheClustersDateWasAhead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		replica := &node{mirror: &mirror{stock: &stocktaker{looked: true}}}
+		reach := func(through time.Time) {
+			replica.standing.Store(&Standing{Ready: true, Through: through})
+			replica.mirror.pulse.note(through)
+		}
+		expect := func(when string, ready bool) {
+			n := &Node{Standing: replica.stand(), isReplica: true}
+			problem, behind := (&Cluster{Nodes: []*Node{n}}).Problem(n), replica.metrics(n.Standing)[1].Value
+			if (problem == "") != ready || (behind <= 30) != ready {
+				t.Errorf("%s it is %v s behind, and its problem is %q", when, behind, problem)
+			}
+		}
+		reach(time.Now().Add(time.Hour))
+		expect("at its start", false)
+		time.Sleep(time.Second)
+		reach(time.Now().Add(time.Hour))
+		expect("while the backup follows", true)
+		time.Sleep(time.Minute)
+		expect("a minute after the backup stopped", false)
+	})
 }
 
 func TestAFailingNodeIsNotTakenToBePromoted(t *testing.T) {

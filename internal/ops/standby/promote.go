@@ -36,7 +36,7 @@ type decision struct {
 // Promote has every node that answers start as an ordinary one. It may be repeated, for
 // the others or after a crash. It needs most of each group's replicas, and the data of one.
 func (c *Cluster) Promote(ctx context.Context, parent config.Cluster, replace bool) (groups []salvage.Restored, err error) {
-	c.Survey(ctx)
+	c.Inspect(ctx)
 	if err := c.checkReleases(ctx); err != nil {
 		return nil, err
 	}
@@ -142,6 +142,11 @@ func (c *Cluster) decide(ctx context.Context, parent config.Cluster, replace boo
 			return fmt.Errorf("nothing was promoted: %w", err)
 		}
 	}
+	for group, leader := range leaders {
+		if leader.Unarchived != "" {
+			c.Warn(fmt.Errorf("group %d is promoted, although its replica says: %s", group, leader.Unarchived))
+		}
+	}
 	promotion, err := c.begin(ctx, parent, facts, replace)
 	if err != nil {
 		return err
@@ -156,6 +161,9 @@ func (c *Cluster) decide(ctx context.Context, parent config.Cluster, replace boo
 			return err
 		}
 		d.Groups, groups = append(d.Groups, graft), append(groups, graft.restored())
+	}
+	if err := salvage.OweHolds(c.folder, groups...); err != nil {
+		return err
 	}
 	promotion.Record(groups, c.Leave)
 	for group := range groups {

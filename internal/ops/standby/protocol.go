@@ -33,7 +33,8 @@ type inquiry struct {
 	Hold bool // it is to catch up once more, and then hold still
 	// Withdraw, with Hold, has it first take off any seam. The operator knows that no node has started on that.
 	Withdraw bool
-	Groups   int // that the standby has, by the operator's folder
+	Groups   int  // that the standby has, by the operator's folder
+	Stock    bool // it is first to look for its archived records again
 }
 
 // A graftOrder has a replica add a seam after one entry.
@@ -73,7 +74,7 @@ func handle[T any](n *node, do func(context.Context, T) error) http.HandlerFunc 
 	return respond(func(ctx context.Context, order T) (Standing, error) {
 		err := do(ctx, order)
 		reading := n.mirror != nil && n.mirror.last.underWay() // first, so that a round which has ended has left its outcome
-		standing := *n.standing.Load()
+		standing := n.stand()
 		standing.Newest = wire.LatestFormat
 		if standing.Reading = reading; reading && standing.Trouble == "" {
 			standing.Trouble = errReading.Error()

@@ -79,6 +79,11 @@ type Standing struct {
 	Ready   bool      `json:"ready"`
 	Through time.Time `json:"through,omitzero"` // a replica has all that was committed by then
 	Trouble string    `json:"trouble,omitempty"`
+	// Unarchived says why the backup may not have all the archived records of a replica's state.
+	Unarchived string `json:"unarchived,omitempty"`
+	// Still is for how long Through has not changed, by the replica's own clock. Undated says that Through is in that clock's future, and has not been seen to move.
+	Still   time.Duration `json:"-"`
+	Undated bool          `json:"-"`
 	// Outgrown says that the old cluster has had so many lineups that this standby cannot replace it.
 	Outgrown bool   `json:"outgrown,omitempty"`
 	Grafted  *Graft `json:"-"`
@@ -103,6 +108,9 @@ type Standing struct {
 	Told  registry.RegisterMark `json:"-"`
 	Names []byte                `json:"-"` // as in names.bin
 }
+
+// behind does not rest on Through alone, since the old cluster's date may have been ahead.
+func (s *Standing) behind() time.Duration { return max(time.Since(s.Through), s.Still) }
 
 func readMark(dir string) (m mark, err error) {
 	text, err := os.ReadFile(filepath.Join(dir, markFile))

@@ -103,3 +103,13 @@ func (l List) replaces(at int, labels []volume.Label, spent wire.Commit) bool {
 	begins := first.First == old.First || at == 0 && first.First > old.First && first.After <= spent
 	return begins && last.Last == old.Last && last.Commit == old.Commit && last.Sum == old.Sum && last.Stamp == old.Stamp
 }
+
+// Drops returns the relistings that drop the volumes which are not proved, but for those in one store.
+func (l List) Drops(but string) (all []Relisting) {
+	for _, v := range l.volumes[l.proved:] {
+		if v.Store != but {
+			all = append(all, Relisting{Head: v.Head.Name, Last: v.Last, Store: v.Store})
+		}
+	}
+	return all
+}

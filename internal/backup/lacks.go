@@ -1,0 +1,260 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"corvale.example/harrowgate/internal/archive/volume"
+	"corvale.example/harrowgate/internal/backup/catalog"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/archived"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// This file says whether a store has the archived records that a state needs. There are three answers: it has all
+// of them, it lacks these spans, or an error, which means that the store did not say. An error is never a lack.
+//
+// A state lists the volumes of the archive's store. Any other backup has volumes of its own with the same entries, which their hash chain shows.
+
+// A Lack is consecutive entries that a state needs and a store does not have.
+type Lack struct {
+	volume.Span        // only the ops and the commit numbers are set
+	Object      string // describes the first that is missing or damaged
+}
+
+// Lacks are in order.
+type Lacks []Lack
+
+// String is empty if nothing is lacking.
+func (l Lacks) String() string {
+	if len(l) == 0 {
+		return ""
+	}
+	first := fmt.Sprintf("the records from commit %d through %d, for want of %s", l[0].After+1, l[0].Commit, l[0].Object)
+	if len(l) == 1 {
+		return first
+	}
+	return fmt.Sprintf("%s, and %d more spans through commit %d", first, len(l)-1, l[len(l)-1].Commit)
+}
+
+// A coverage is what a store has of one of a state's volumes.
+type coverage struct {
+	labels []volume.Label // in order, with gaps where it lacks entries
+	lacks  Lacks
+	// damaged is an object that the listing took for sound. If it is set, the rest means nothing.
+	damaged string
+}
+
+// A survey compares one listing of a store with a state's volumes.
+type survey struct {
+	*Archive
+	*stock
+	catalog *catalog.Catalog
+	spent   wire.Commit // no number through this one will be read again
+}
+
+// maxSurveys bounds how often a store is listed again, because its volumes led to more damage.
+const maxSurveys = 20
+
+// newSurvey leaves out the objects that any check has found damaged. The volumes must be older than the call, so that the listing has their objects.
+func (a *Archive) newSurvey(ctx context.Context, spent wire.Commit, damaged []string) (*survey, error) {
+	all, err := a.Catalog(ctx) // a store without one may not be mounted, and so says nothing of its objects
+	if err != nil {
+		return nil, err
+	}
+	found, err := readFindings(ctx, a.Store)
+	if err != nil {
+		return nil, err
+	}
+	listed, err := listVolumes(ctx, withoutObjects{a.Store, slices.Concat(found.Archive, all.Unsound, a.Damaged, damaged)})
+	return &survey{a, listed, all, spent}, err
+}
+
+// Lacks returns the spans of some proved volumes that the store lacks. It writes nothing.
+// Entries that only await their volume are no lack, if the group's present log has them: Relistings stores that volume.
+func (a *Archive) Lacks(ctx context.Context, volumes []archived.Volume, spent wire.Commit) (lacks Lacks, _ error) {
+	s, found, err := a.survey(ctx, volumes, spent, false)
+	for i := range found {
+		lacks = append(lacks, slices.DeleteFunc(found[i].lacks, func(l Lack) bool { return s.logHas(&volumes[i], l) })...)
+	}
+	return lacks, err
+}
+
+// survey returns the coverage of each volume. If it mends, it first stores a volume of all that the store has of each lack.
+func (a *Archive) survey(ctx context.Context, volumes []archived.Volume, spent wire.Commit, mends bool) (*survey, []coverage, error) {
+	var damaged []string
+	for tries := 0; len(volumes) > 0; tries++ {
+		if tries == maxSurveys {
+			return nil, nil, fmt.Errorf(`%s and many more objects are damaged; run "harrowgate backup verify" first, which notes them all`, damaged[0])
+		}
+		s, err := a.newSurvey(ctx, spent, damaged)
+		if err != nil {
+			return nil, nil, err
+		}
+		found, err := s.coverAll(ctx, volumes)
+		known := len(damaged)
+		for i := 0; i < len(found) && err == nil; i++ {
+			if mends {
+				found[i], err = s.mend(ctx, &volumes[i], found[i])
+			}
+			if found[i].damaged != "" {
+				damaged = append(damaged, found[i].damaged)
+			}
+		}
+		if err != nil {
+			return nil, nil, err
+		} else if len(damaged) == known {
+			return s, found, nil
+		}
+	}
+	return nil, nil, nil
+}
+
+func (s *survey) coverAll(ctx context.Context, volumes []archived.Volume) (found []coverage, _ error) {
+	if err := s.followAll(ctx, s.Archive, nil, volumes); err != nil { // first, while their labels give their keys
+		return nil, err
+	}
+	for c, err := range ahead(ctx, func(yield func(func(context.Context) (coverage, error)) bool) {
+		for i := range volumes {
+			if !yield(func(ctx context.Context) (coverage, error) { return s.cover(ctx, &volumes[i]) }) {
+				return
+			}
+		}
+	}) {
+		if err != nil {
+			return nil, err
+		}
+		found = append(found, c)
+	}
+	return found, nil
+}
+
+// cover takes the very volume if the store has that whole, as when it has been copied or mounted elsewhere.
+// Otherwise it goes back from the volume's end, through any of the store's volumes and past each lack.
+func (s *survey) cover(ctx context.Context, v *archived.Volume) (c coverage, _ error) {
+	if s.missed(v, s.spent) == "" {
+		return coverage{labels: []volume.Label{v.Label}}, nil
+	}
+	source := &storeSource{ctx: ctx, archive: s.Archive}
+	for rest := v.Label; ; {
+		labels, err := volume.Cover(rest, s.spent, func(op vsr.Op) iter.Seq2[volume.Label, error] { return s.candidates(ctx, v, op) }, source)
+		gap, uncovered := errors.AsType[*volume.UncoveredError](err)
+		if c.labels = append(labels, c.labels...); !uncovered {
+			return c, err
+		} else if source.damaged != "" {
+			return coverage{damaged: source.damaged}, nil
+		}
+		lack := Lack{Span: volume.Span{First: v.First, Last: gap.Last, After: max(v.After, s.spent), Commit: rest.Commit}}
+		if len(labels) > 0 {
+			lack.Commit = labels[0].After
+		}
+		before, found, err := s.endBefore(ctx, source, v, lack.Span)
+		if source.damaged != "" {
+			return coverage{damaged: source.damaged}, err
+		} else if found {
+			lack.First, lack.After = before.Last+1, max(before.Commit, s.spent)
+		}
+		lack.Object = s.describeLack(archived.Claim{Group: v.Group, First: lack.First}, s.spent)
+		if c.lacks = slices.Insert(c.lacks, 0, lack); !found || s.spent > 0 && before.Commit <= s.spent {
+			return c, err
+		}
+		rest.Last, rest.Commit, rest.Sum, rest.Stamp = before.Last, before.Commit, before.Sum, before.Stamp
+	}
+}
+
+// candidates implements volume.Finder.
+func (s *survey) candidates(ctx context.Context, v *archived.Volume, op vsr.Op) iter.Seq2[volume.Label, error] {
+	return func(yield func(volume.Label, error) bool) {
+		for _, own := range s.around(v.Group, op) {
+			if err := s.follow(ctx, s.Archive, own, nil); err != nil {
+				yield(volume.Label{}, err)
+				return
+			}
+			for _, has := range own.has {
+				l := own.label
+				if l.First = has.First; has.First <= op && op <= has.Last && !yield(l, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// endBefore returns the last entry before a lack's end at which the store has a volume's entries again, as a label that ends there.
+func (s *survey) endBefore(ctx context.Context, source volume.Source, v *archived.Volume, lack volume.Span) (best volume.Label, found bool, _ error) {
+	for _, own := range s.volumes {
+		if own.Group != v.Group || own.First >= lack.Last || own.Last < v.First || !s.ofSameLog(own, v) {
+			continue
+		} else if err := s.follow(ctx, s.Archive, own, nil); err != nil {
+			return best, false, err
+		}
+		for _, has := range slices.Backward(own.has.Within(archived.Claim{Group: v.Group, First: v.First}).Before(lack.Last)) {
+			if has.Last <= best.Last {
+				break
+			}
+			l, err := volume.EndingAt(source, own.label, has.Last)
+			if err != nil && !volume.IsDamage(err) {
+				return best, false, err
+			} else if err == nil && v.After <= l.Commit && l.Commit <= lack.Commit {
+				best, found = l, true
+			}
+		}
+	}
+	return best, found, nil
+}
+
+// ofSameLog reports whether a store's volume is known to be of a label's log without the hash chain, which a lack breaks.
+func (s *survey) ofSameLog(own *listedVolume, v *archived.Volume) bool {
+	head, _ := catalog.ParsePiece(v.Head.Name)
+	return own.Name() == v.Head.Name || v.Store == s.Store.String() && own.Chain == head.Chain || s.isPresent(s.catalog.Chain(own.Chain))
+}
+
+// isPresent reports whether a chain, which may be nil, is of its group's present history.
+func (s *survey) isPresent(ch *catalog.Chain) bool {
+	return ch != nil && ch.History == s.catalog.Newest(ch.Group).History
+}
+
+// logHas reports whether the pieces of a present chain have all of a lack.
+func (s *survey) logHas(v *archived.Volume, l Lack) bool {
+	return slices.ContainsFunc(s.chainsWith(v), func(ch *catalog.Chain) bool {
+		listed := s.entries[series{chain: ch.Number, group: ch.Group}]
+		return s.isPresent(ch) && ch.First <= l.First && l.Last <= ch.Head && len(archived.Claims{{Group: ch.Group, First: l.First, Last: l.Last}}.Without(listed...)) == 0
+	})
+}
+
+// chainsWith returns the catalog's chains whose groups have a volume's part of the log, the newest first.
+func (s *survey) chainsWith(v *archived.Volume) (chains []*catalog.Chain) {
+	for i := range slices.Backward(s.catalog.Chains) {
+		if ch := &s.catalog.Chains[i]; s.catalog.Map.Writer(ch.Group, v.Commit) == s.catalog.Map.Writer(v.Group, v.Commit) {
+			chains = append(chains, ch)
+		}
+	}
+	return chains
+}
+
+// ownVolumes returns those from which a replay reads a state's archived entries, as far as the one before a chain's first. They are this store's, where it has them.
+func (a *Archive) ownVolumes(ctx context.Context, proved []archived.Volume, spent wire.Commit, first *vsr.Entry) (own []archived.Volume, _ error) {
+	proved = slices.Clone(proved[:min(len(proved), archived.Search(proved, first.Op-1)+1)])
+	if n := len(proved) - 1; n >= 0 && proved[n].First >= first.Op {
+		proved = proved[:n]
+	} else if n >= 0 && proved[n].Last >= first.Op {
+		proved[n].Last, proved[n].Commit, proved[n].Sum = first.Op-1, first.First()-1, first.Parent
+	}
+	if !slices.ContainsFunc(proved, func(v archived.Volume) bool { return v.Store != a.Store.String() }) {
+		return proved, nil
+	}
+	_, found, err := a.survey(ctx, proved, spent, false)
+	for i, c := range found {
+		if len(c.lacks) > 0 {
+			own = append(own, proved[i])
+			continue
+		}
+		for _, l := range c.labels {
+			own = append(own, archived.Volume{Label: l, Store: a.Store.String(), Group: proved[i].Group})
+		}
+	}
+	return own, err
+}
