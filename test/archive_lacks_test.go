@@ -11,30 +11,52 @@ import (
 	"syscall"
 	"testing"
 
+	"corvale.example/harrowgate/internal/archive/volume"
 	"corvale.example/harrowgate/internal/backup"
 	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/archived"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 // hideOldPiece takes an object with archived readings out of the store, one that no chain needs. It returns its name, and what puts it back.
 func (a *archiving) hideOldPiece() (name string, putBack func()) {
+	return hidePiecesOf(a.cluster, a.to, a.oldBlock(0).First)
+}
+
+// oldBlock returns the largest of a volume in the first half of the archive, or of the first after a commit number. So it has readings.
+func (a *archiving) oldBlock(after wire.Commit) volume.Row {
 	list, _, err := a.Admin.Volumes(a.ctx())
 	a.must(err)
-	files, err := filepath.Glob(filepath.Join(a.to, "*/*/*/*"))
+	v := list.Proved()[max(len(list.Proved())/4, slices.IndexFunc(list.Proved(), func(v archived.Volume) bool { return v.After > after }))]
+	store, err := bucket.Open(a.to)
 	a.must(err)
-	hidden, lost := a.t.TempDir(), list.Proved()[len(list.Proved())/3].First+1
-	var names []string
+	r, err := volume.Open(volume.Direct(func(name string, offset, length int) ([]byte, error) {
+		return store.GetRange(a.ctx(), name, offset, length)
+	}), &v.Label)
+	a.must(err)
+	rows, err := r.Rows()
+	a.must(err)
+	return slices.MaxFunc(rows, func(x, y volume.Row) int { return x.Length - y.Length })
+}
+
+// hidePiecesOf is hideOldPiece for the objects of any store that have one entry.
+func hidePiecesOf(c *cluster, store string, lost vsr.Op) (name string, putBack func()) {
+	files, err := filepath.Glob(filepath.Join(store, "*/*/*/*"))
+	c.must(err)
+	hidden, names := c.t.TempDir(), []string{}
 	for _, file := range files {
-		name, _ := filepath.Rel(a.to, file)
+		name, _ := filepath.Rel(store, file)
 		if p, _ := catalog.ParsePiece(name); (p.Prefix == catalog.LogPrefix || p.Prefix == catalog.CopyPrefix) && p.First <= lost && lost <= p.Last {
-			a.must(os.Rename(file, filepath.Join(hidden, filepath.Base(name))))
+			c.must(os.Rename(file, filepath.Join(hidden, filepath.Base(name))))
 			names = append(names, name)
 		}
 	}
 	return names[0], func() {
 		for _, name := range names {
-			a.must(os.Rename(filepath.Join(hidden, filepath.Base(name)), filepath.Join(a.to, name)))
+			c.must(os.Rename(filepath.Join(hidden, filepath.Base(name)), filepath.Join(store, name)))
 		}
 	}
 }

@@ -22,12 +22,17 @@ import (
 func (a *Archive) Relistings(ctx context.Context, volumes []archived.Volume, spent wire.Commit) (all []archived.Relisting, lacks Lacks, _ error) {
 	_, found, err := a.survey(ctx, volumes, spent, true)
 	for i, c := range found {
-		v := &volumes[i]
-		if lacks = append(lacks, c.lacks...); len(c.lacks) == 0 && (v.Store != a.Store.String() || !slices.Equal(c.labels, []volume.Label{v.Label})) {
-			all = append(all, archived.Relisting{Head: v.Head.Name, Last: v.Last, Store: a.Store.String(), Labels: c.labels})
+		relisting, changes := a.relisting(&volumes[i], c)
+		if lacks = append(lacks, c.lacks...); len(c.lacks) == 0 && changes {
+			all = append(all, relisting)
 		}
 	}
 	return all, lacks, err
+}
+
+func (a *Archive) relisting(v *archived.Volume, c coverage) (_ archived.Relisting, changes bool) {
+	here := a.Store.String()
+	return archived.Relisting{Head: v.Head.Name, Last: v.Last, Store: here, Labels: c.labels}, v.Store != here || !slices.Equal(c.labels, []volume.Label{v.Label})
 }
 
 // A supply is consecutive entries that a store may have outside any sound volume.

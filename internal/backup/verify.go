@@ -140,7 +140,7 @@ func (a *Archive) verifyArchive(ctx context.Context, all *catalog.Catalog, v *Ve
 		}
 	}) {
 		if d, is := errors.AsType[*DamageError](err); is && errors.Is(d, bucket.ErrDamaged) {
-			v.Faults, v.found.Archive = append(v.Faults, err.Error()+`, and the archive may need it; delete it once "archive switch" has replaced it`), append(v.found.Archive, d.Object)
+			v.Faults, v.found.Archive = append(v.Faults, err.Error()+`, and the archive may need it; delete it once "archive switch" or "archive give-up" has replaced it`), append(v.found.Archive, d.Object)
 		} else if err != nil && !is { // one that is missing now has just been pruned
 			return stocktaking{}, err
 		}

@@ -71,6 +71,10 @@ func (c *Copier) noteClaims(t *term, pulse *admin.Pulse) archived.Needs {
 		if c.impostor = own.Origin != "" && own.Origin != all.Origin; c.impostor {
 			own = archived.Needs{}
 		}
+		if all.Unbind(c.group, c.w.losses.entries().Within(pulse.GivenUp...)) {
+			c.w.losses.suspect()
+			t.changes++
+		}
 		unknown := all.Bind(c.group, own.Proved...)
 		if unknown { // as after the store was set back
 			c.w.losses.suspect()

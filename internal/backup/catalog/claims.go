@@ -76,6 +76,17 @@ func (c *Catalog) Bind(group int, entries ...archived.Claim) (changed bool) {
 	return changed
 }
 
+// Unbind notes that a group has given up entries whose volumes the store has lost, and reports whether that is news.
+// They are then owed to nobody, and ForgoReleased finds the times that are whole without them.
+func (c *Catalog) Unbind(group int, entries archived.Claims) (changed bool) {
+	for other := range c.Groups {
+		if g := &c.Groups[other]; len(entries) > 0 && c.shareHistory(other, group) && len(g.Bound.Within(entries...)) > 0 {
+			g.Bound, changed = g.Bound.Without(entries...), true
+		}
+	}
+	return changed
+}
+
 // Inherit has a group remember which of its claims its ancestors' volumes meet, so that their salvage costs it no copying. It reports whether that is news.
 func (c *Catalog) Inherit(group int) (changed bool) {
 	g := &c.Groups[group]

@@ -30,7 +30,7 @@ func newArchiveCommand() *cobra.Command {
 		Example: "  harrowgate archive switch --dir grid --from /mnt/second/grid",
 		Args:    cobra.NoArgs,
 	}
-	cmd.AddCommand(newArchiveSwitchCommand())
+	cmd.AddCommand(newArchiveSwitchCommand(), newArchiveGiveUpCommand())
 	return cmd
 }
 

@@ -15,8 +15,6 @@ import (
 
 	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/cli"
-	"corvale.example/harrowgate/internal/cli/clusterstatus"
-	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/ops/salvage"
@@ -97,28 +95,6 @@ func storeOwedHolds(ctx context.Context, c config.Cluster, needed func(folders.O
 		}
 	}
 	return outcomes, folders.SaveOwedHolds(c, left)
-}
-
-// insistOnHolds is for a running cluster, which may have ceased to read some of those stores. It warns of each hold that it still owes.
-func insistOnHolds(ctx context.Context, op *cli.Operator) {
-	outcomes, err := storeOwedHolds(ctx, op.Cluster, func(h folders.OwedHold) bool {
-		asking, cancel := context.WithTimeout(ctx, op.Timeout)
-		defer cancel()
-		return slices.ContainsFunc(op.Groups, func(g *admin.Client) bool { // a split's child relies on its parent's hold
-			list, _, err := g.Volumes(asking)
-			return err != nil || slices.Contains(list.Stores(), h.Store)
-		})
-	})
-	if err != nil {
-		op.Warn(err)
-	}
-	for _, h := range outcomes {
-		if !h.stored {
-			op.Warn(errors.New(clusterstatus.DescribeOwedHold(h.group, h.Store)))
-		} else if h.Trouble != "" {
-			op.Warn(fmt.Errorf("the archived records of group %d may NOT all be in %s: %s", h.group, cli.Quote(h.Store), h.Trouble))
-		}
-	}
 }
 
 // holdApart takes one step by runApart.

@@ -58,7 +58,7 @@ func (e *damageError) Error() string {
 	if e.cursor == "" {
 		return e.error.Error()
 	}
-	return fmt.Sprintf("%v; to go on WITHOUT those records, read after the cursor %s", e.error, e.cursor)
+	return fmt.Sprintf("%v; if they are lost for good, \"harrowgate archive give-up\" lets every reader pass just those; for this reader alone to go on WITHOUT those records, read after the cursor %s", e.error, e.cursor)
 }
 
 func damagedError(reason []byte, at wire.Place) error {

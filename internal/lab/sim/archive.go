@@ -80,7 +80,9 @@ func (a *archive) misbehave() {
 	if w.plan.DiskBudget >= 1<<20 || w.chance(0.5) {
 		a.least = pick(w.rand, 2*time.Second, time.Hour)
 	}
-	a.work()
+	if a.work(); w.plan.GivesUp {
+		a.giveUpNowAndThen()
+	}
 	w.self.every(pick(w.rand, 200*ms, 500*ms, 2*time.Second), func() {
 		if w.healed {
 			return

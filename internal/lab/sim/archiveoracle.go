@@ -22,7 +22,7 @@ import (
 // The archive's invariants, which the oracle checks against what the store truly has:
 //
 //	A1 Every entry above the floor is on a majority of disks, or in a volume that a majority can read. A relisting rests on the operator's word.
-//	A2 The proved volumes cover the floor to the local floor without a gap, with this log's entries and their topics.
+//	A2 The proved volumes cover the floor to the local floor without a gap, but for what is given up, with this log's entries and their topics.
 //	A3 A replica deletes no entry that the committed log has not given to such a volume.
 //	A4 No object that a group's state needs is deleted or overwritten.
 //	A5 An unreadable block is never "no records" or "truncated". And a reader hears of damage only if the store has shown some.
@@ -46,13 +46,17 @@ func (o *oracle) learnArchive() {
 	if len(o.proved) > 0 {
 		was = o.proved[len(o.proved)-1].Volume
 	}
-	if was.Commit >= next && (len(listed) == 0 || listed[len(listed)-1].Last < was.Last) {
+	end := was.First - 1 // of what is listed
+	if len(listed) > 0 {
+		end = max(end, listed[len(listed)-1].Last)
+	}
+	if was.Commit >= next && !o.isGivenUp(max(end+1, o.firstAboveFloor()), was.Last) {
 		o.w.failf("A2: the state has dropped the volume through commit %d, and the floor is %d", was.Commit, o.reference.Floor())
 	} else if len(o.proved) > 0 && o.proved[0].Commit < next {
 		o.w.count("archive: volume released", 1)
 	}
 	for i, v := range listed {
-		if i == 0 && o.log[v.First-1].first > next || i > 0 && v.First != listed[i-1].Last+1 {
+		if i == 0 && o.log[v.First-1].first > next && !o.isGivenUp(o.firstAboveFloor(), v.First-1) || i > 0 && (v.First <= listed[i-1].Last || !o.isGivenUp(listed[i-1].Last+1, v.First-1)) {
 			o.w.failf("A2: entries are missing before the proved volume from op %d", v.First)
 		}
 		if known := slices.IndexFunc(o.proved, func(p provedVolume) bool { return p.Volume == v }); known >= 0 {
@@ -67,6 +71,7 @@ func (o *oracle) learnArchive() {
 		proved = append(proved, provedVolume{v, o.checkVolume(&v)})
 	}
 	o.proved = proved
+	o.local = max(o.local, o.firstLocal())
 }
 
 // A trueSource reads what the store has, whatever its faults, and notes the objects' names.
@@ -124,15 +129,16 @@ func (o *oracle) checkVolume(v *archived.Volume) []string {
 }
 
 // firstLocal returns the first op that a disk must have, of a log that has an archive: the last in a proved volume that has records.
+// Giving that up does not take it back.
 func (o *oracle) firstLocal() vsr.Op {
 	for _, v := range slices.Backward(o.proved) {
 		for op := v.Last; op >= v.First; op-- {
 			if e := &o.log[op-1].entry; e.Kind == vsr.KindBatch && e.Numbers > 0 {
-				return op
+				return max(op, o.local)
 			}
 		}
 	}
-	return 0
+	return o.local
 }
 
 // Trim must leave every retained entry that the archive lacks.

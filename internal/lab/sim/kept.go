@@ -67,7 +67,7 @@ func (s *successor) checkReadable(log logread.Log, through wire.Commit) {
 		a := q.Answer
 		a.Data, a.Through = q.Answer.Data, min(a.Through, through)
 		s.w.oracle.read(-1, &wire.Fetch{After: q.After}, &a, a.Released)
-		q.After, q.Onward = a.Through, a.Onward
+		q.After, q.Onward, q.Accepted = a.Through, a.Onward, a.Accepted
 	}
 	s.w.count("archive: salvaged", uint64(len(s.state.Archiving().Proved())))
 	s.w.count("kept: salvaged", uint64(s.state.Stats().KeptRecords))

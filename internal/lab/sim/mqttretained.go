@@ -50,7 +50,7 @@ func (o *oracle) lastRetained() *write {
 
 func (c *mqttClient) askForRetained() {
 	*c.dashboard = dashboard{}
-	if wr := c.w.oracle.lastRetained(); wr != nil && wr.discarded != 0 {
+	if wr := c.w.oracle.lastRetained(); wr != nil && wr.discarded != 0 && !c.w.oracle.hasHole(wr.commit-1, wr.commit) { // the state keeps one whose record the archive has lost
 		c.dashboard.discarded = wr.commit
 	} else if wr != nil {
 		c.dashboard.floor = wr.commit

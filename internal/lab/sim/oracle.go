@@ -37,8 +37,9 @@ type oracle struct {
 	deletable    map[string]bool        // topics whose next record may have offset 0
 	oldestParcel wire.Commit
 	proved       []provedVolume
-	offsets      map[string]uint64
-	bytes        int64 // of the log
+	givingUp
+	offsets map[string]uint64
+	bytes   int64 // of the log
 
 	credentials []*credential
 	writes      []*write
@@ -226,6 +227,9 @@ func (o *oracle) extend(e vsr.Entry) {
 	o.followFork(e)
 	known := len(o.records)
 	o.learnDeletions(e)
+	if o.w.cluster.archive != nil {
+		o.learnGiveUps(e)
+	}
 	var gaveUp map[*credential]bool
 	if parts != nil {
 		gaveUp = o.learn(e, parts[0].Answers)

@@ -52,6 +52,7 @@ type plan struct {
 	Disk           time.Duration // typical time of a lane's job
 
 	Archived   bool    // the cluster has an archive: see archive.go
+	GivesUp    bool    // its operator gives up some of that: see giveup.go
 	Strays     float64 // the share of writes that nobody may read for long: see kept.go
 	WriteEvery time.Duration
 	Silence    float64 // chance that a gateway falls silent just after writing

@@ -131,7 +131,7 @@ func (o *oracle) truncated(prefix []byte, after, floor wire.Commit) {
 // read returns those.
 func (o *oracle) read(replica int, request *wire.Fetch, m *wire.Delivery, fromOldest bool) (lacked []*write) {
 	o.w.count("read: "+m.Result.String(), 1)
-	if m.Result == wire.Truncated {
+	if m.Result == wire.Truncated && (m.Sure || !o.hasHole(request.After, m.Floor)) {
 		o.truncated(request.Prefix, request.After, m.Floor)
 	}
 	if m.Result != wire.OK {

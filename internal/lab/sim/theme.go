@@ -86,10 +86,16 @@ var themes = []theme{
 		[]string{"crash", "crash of all", "handover", "partition", "wiped disk", "old disk", "consumer restart", "retention limit", "topics deleted", "salvage", "stepped clocks"}},
 	{"groups", func(f *features, _ *plan, _ *rand.Rand) { f.grouped = true },
 		[]string{"revocation", "edge crash", "stranded edge"}},
-	// This one stays last. It changes what a lost machine means, so "any" does not draw it.
+	// The last undrawn themes change what a lost record or a lost machine means, so "any" does not draw them.
+	{"giving-up", func(_ *features, p *plan, _ *rand.Rand) {
+		p.Archived, p.GivesUp, p.Consumers = true, true, max(1, p.Consumers)
+	},
+		[]string{"crash", "crash of all", "handover", "partition", "wiped disk", "consumer restart", "topics deleted"}},
 	{"healing", func(f *features, _ *plan, _ *rand.Rand) { f.healing = true },
 		[]string{"crash", "crash of all", "partition", "pause", "handover", "old disk"}},
 }
+
+const undrawn = 2
 
 // Themes returns the names that Focused accepts.
 func Themes() (names []string) {
@@ -117,7 +123,7 @@ func Focused(names ...string) (func(seed uint64, trace io.Writer) Result, error)
 		}
 		w.plan.favour(pick(r, faults...).name)
 		for _, name := range names {
-			t := pick(r, themes[:len(themes)-1]...)
+			t := pick(r, themes[:len(themes)-undrawn]...)
 			if name != "any" {
 				t = themes[slices.Index(known, name)]
 			}
@@ -128,6 +134,7 @@ func Focused(names ...string) (func(seed uint64, trace io.Writer) Result, error)
 		if with.healing {
 			with.fences, with.split, with.moved, with.resized, with.grouped, w.plan.UpgradeBy = true, false, false, false, false, 0
 		}
+		with.split = with.split && !w.plan.GivesUp // both sides' oracles share the older records, and each group gives them up by itself
 		return w.play(seed, with)
 	}, nil
 }

@@ -126,7 +126,8 @@ type Pulse struct {
 	// VolumeBytes is how much log a volume is to have. Archives says what the group needs of each store, by its URL.
 	VolumeBytes int64                     `json:"volume_bytes,omitempty"`
 	Archives    map[string]archived.Needs `json:"archives,omitempty"`
-	Offered     bool                      `json:"offered,omitempty"` // the query's Offer has been logged
+	GivenUp     archived.Claims           `json:"given_up,omitempty"` // the archived entries that an operator has
+	Offered     bool                      `json:"offered,omitempty"`  // the query's Offer has been logged
 }
 
 func (s *server) routeBackups(mux *http.ServeMux) {
@@ -147,6 +148,7 @@ func (s *server) routeBackups(mux *http.ServeMux) {
 	mux.Handle("POST "+pathTryVolume, handle(s, func(ctx context.Context, c call[[]byte]) (struct{}, error) {
 		return struct{}{}, backend.TryRelisting(ctx, c.body)
 	}))
+	s.routeGiveUps(mux)
 	mux.HandleFunc("GET "+pathBackupTap, func(w http.ResponseWriter, r *http.Request) {
 		operator, err := pki.PeerIdentity(*r.TLS)
 		allowed := func() bool {
@@ -219,6 +221,11 @@ func (c *Client) DialTap(ctx context.Context, index int) (net.Conn, error) {
 	return conn, nil
 }
 
+// HasArchive reports whether the backup says that it has a copy of every archived record.
+func (b Backup) HasArchive() bool {
+	return !b.Silent && !b.CaughtUp.IsZero() && b.Missing == "" && b.Uncopied == 0
+}
+
 // Describe says how the backup stands.
 func (b Backup) Describe() string {
 	behind := (time.Duration(b.BehindMS) * time.Millisecond).Round(100 * time.Millisecond)
@@ -244,7 +251,7 @@ func (b Backup) Warnings() (warnings []string) {
 		warnings = append(warnings, fmt.Sprintf("the backup to %q %s", b.To, b.Describe()))
 	}
 	if b.Missing != "" {
-		warnings = append(warnings, fmt.Sprintf("the store %q has LOST %q of the archive; put that back", b.To, b.Missing))
+		warnings = append(warnings, fmt.Sprintf("the store %q has LOST %q of the archive; put that back, or see \"harrowgate archive --help\"", b.To, b.Missing))
 	}
 	if b.Uncopied > 0 {
 		warnings = append(warnings, fmt.Sprintf("the backup to %q has yet to copy %d archived entries, so a restore from it needs the archive's store too", b.To, b.Uncopied))

@@ -255,4 +255,8 @@ const (
 
 	SalvagedGroups Rule = 8 // edges and replicas pass on the proof that a group has a later history
 	SharedProofs   Rule = 8 // a replica tells its peers of any proof that their disks are old
+
+	// The archive.
+
+	ArchiveHoles Rule = 8 // an operator can give up archived entries that the store has lost, and readers are told of just those records
 )

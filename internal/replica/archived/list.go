@@ -42,10 +42,11 @@ type Volume struct {
 }
 
 // A List is a group's volumes above its floor, in order and apart. The proved ones come first, and
-// have every entry from the floor on without a gap. It never changes, so any goroutine may read it.
+// have every entry from the floor on that has not been given up. It never changes, so any goroutine may read it.
 type List struct {
 	volumes []Volume
 	proved  int
+	given   givenUp
 }
 
 // All returns them. The caller must not change the result.
@@ -59,10 +60,27 @@ func (l List) Proved() []Volume { return l.volumes[:l.proved:l.proved] }
 func (l List) Local() wire.Commit {
 	for i := l.proved - 1; i >= 0; i-- {
 		if stamp := l.volumes[i].Stamp; stamp.Commit > 0 {
-			return stamp.Commit - 1
+			return max(stamp.Commit-1, l.given.local)
 		}
 	}
-	return 0
+	return l.given.local
+}
+
+// with returns a list of other volumes.
+func (l List) with(volumes []Volume, proved int) List { return List{volumes, proved, l.given} }
+
+// A border is where some volumes end.
+type border struct {
+	last   vsr.Op
+	commit wire.Commit
+}
+
+// end returns where the volumes before a place end, with any entries after them that are given up. The place is not among the proved ones.
+func (l List) end(at int) border {
+	if at > 0 && l.volumes[at-1].Last >= l.given.last {
+		return border{l.volumes[at-1].Last, l.volumes[at-1].Commit}
+	}
+	return border{l.given.last, l.given.commit}
 }
 
 // Search returns the place of the first of some volumes that reaches an op.
@@ -76,20 +94,20 @@ func (l List) Offer(v Volume, spent wire.Commit) (List, error) {
 	switch {
 	case at < len(l.volumes) && l.volumes[at] == v:
 		return l, nil
-	case v.Commit <= spent || at < l.proved || at < len(l.volumes) && l.volumes[at].First <= v.Last:
+	case v.Commit <= spent || at < l.proved || v.First <= l.given.last || at < len(l.volumes) && l.volumes[at].First <= v.Last:
 		return l, ErrUnwanted
 	case len(l.volumes) == MaxVolumes:
 		return l, ErrFull
 	}
-	return List{slices.Concat(l.volumes[:at], []Volume{v}, l.volumes[at:]), l.proved}, nil
+	return l.with(slices.Concat(l.volumes[:at], []Volume{v}, l.volumes[at:]), l.proved), nil
 }
 
 // joins reports whether the volume at a place follows the one before it, or the floor if it is the first.
 func (l List) joins(at int, spent wire.Commit) bool {
-	if at == 0 {
-		return l.volumes[0].After <= spent
+	if end := l.end(at); end.last != 0 {
+		return l.volumes[at].First == end.last+1
 	}
-	return l.volumes[at].First == l.volumes[at-1].Last+1
+	return l.volumes[0].After <= spent
 }
 
 // Next returns the volume that can be proved next, or nil if that has not been offered.
@@ -105,15 +123,18 @@ func (l List) Settle(head string, sound bool, spent wire.Commit) (List, error) {
 	if next := l.Next(spent); next == nil || next.Head.Name != head {
 		return l, ErrNotNext
 	} else if sound {
-		return List{l.volumes, l.proved + 1}, nil
+		return l.with(l.volumes, l.proved+1), nil
 	}
-	return List{slices.Concat(l.volumes[:l.proved], l.volumes[l.proved+1:]), l.proved}, nil
+	return l.with(slices.Concat(l.volumes[:l.proved], l.volumes[l.proved+1:]), l.proved), nil
 }
 
 // Release drops the volumes that have no number above spent. It takes a few nanoseconds if there is none.
 func (l List) Release(spent wire.Commit) List {
 	for len(l.volumes) > 0 && l.volumes[0].Commit <= spent {
 		l.volumes, l.proved = l.volumes[1:], max(0, l.proved-1)
+	}
+	if l.given.commit <= spent {
+		l.given = givenUp{entries: l.given.entries}
 	}
 	return l
 }
@@ -140,8 +161,8 @@ func (l List) Gap(spent wire.Commit) Gap {
 	for at < len(l.volumes) && l.joins(at, spent) {
 		at++
 	}
-	if at > 0 {
-		gap.First, gap.After = l.volumes[at-1].Last+1, l.volumes[at-1].Commit
+	if end := l.end(at); end.last != 0 {
+		gap.First, gap.After = end.last+1, end.commit
 	}
 	if at < len(l.volumes) {
 		gap.Last = l.volumes[at].First - 1

@@ -22,7 +22,7 @@ func TestThirtyDaysOfVolumesTakeUnder2MBOfState(t *testing.T) {
 	for range 30 * 24 * 3600 * rate / records {
 		v.Span = volume.Span{First: v.Last + 1, Last: v.Last + entries, After: v.Commit, Commit: v.Commit + records, Bytes: MaxVolumeBytes}
 		v.Stamp = volume.Stamp{Clock: uint64(1000 * time.Hour), Commit: v.Commit}
-		l = List{append(l.volumes, v), l.proved + 1}
+		l = l.with(append(l.volumes, v), l.proved+1)
 	}
 	var state bytes.Buffer
 	e := flat.NewEncoder(&state)

@@ -58,20 +58,34 @@ func ReadRelisting(b []byte) (Relisting, error) {
 
 // Relist leaves the local floor as it is. Neighbours that come to lie in one volume are joined, so the list does not grow with each move.
 func (l List) Relist(r Relisting, spent wire.Commit) (List, error) {
-	at := Search(l.volumes, r.Last)
+	at := l.find(r)
 	switch {
-	case at == len(l.volumes) || l.volumes[at].Last != r.Last || l.volumes[at].Head.Name != r.Head:
+	case at < 0:
 		return l, ErrNotListed
 	case at >= l.proved && len(r.Labels) == 0:
-		return List{slices.Concat(l.volumes[:at], l.volumes[at+1:]), l.proved}, nil
+		return l.with(slices.Concat(l.volumes[:at], l.volumes[at+1:]), l.proved), nil
 	case at >= l.proved || !l.replaces(at, r.Labels, spent):
 		return l, ErrOtherEntries
 	}
+	return l.replace(at, r)
+}
+
+// find returns the place of the volume that is to be replaced, or -1.
+func (l List) find(r Relisting) int {
+	at := Search(l.volumes, r.Last)
+	if at == len(l.volumes) || l.volumes[at].Last != r.Last || l.volumes[at].Head.Name != r.Head {
+		return -1
+	}
+	return at
+}
+
+// replace puts a relisting's labels in the place of a proved volume.
+func (l List) replace(at int, r Relisting) (List, error) {
 	volumes := slices.Clone(l.volumes[:at])
 	add := func(v Volume) {
-		if n := len(volumes); n > 0 && volumes[n-1].Head == v.Head && volumes[n-1].Store == v.Store && volumes[n-1].Group == v.Group {
-			volumes[n-1].Extend(v.Span)
-			volumes[n-1].Sum = v.Sum
+		if n := len(volumes) - 1; n >= 0 && volumes[n].Head == v.Head && volumes[n].Store == v.Store && volumes[n].Group == v.Group && volumes[n].Last+1 == v.First {
+			volumes[n].Extend(v.Span)
+			volumes[n].Sum = v.Sum
 		} else {
 			volumes = append(volumes, v)
 		}
@@ -86,7 +100,7 @@ func (l List) Relist(r Relisting, spent wire.Commit) (List, error) {
 	if len(volumes)+len(l.volumes)-at > MaxVolumes {
 		return l, ErrFull
 	}
-	return List{append(volumes, l.volumes[at:]...), len(volumes) + l.proved - at}, nil
+	return l.with(append(volumes, l.volumes[at:]...), len(volumes)+l.proved-at), nil
 }
 
 // replaces reports whether labels have all that is needed of the volume at a place.

@@ -16,9 +16,10 @@ import (
 
 // The archive's commands, from format 7 on.
 const (
-	kindOffer  = wire.KindBroker + 90 + iota // | since 8 | group 1 | label |
-	kindProof                                // | sound 1 | the name of the volume's head |
-	kindRelist                               // | archived.Relisting |
+	kindOffer          = wire.KindBroker + 90 + iota // | since 8 | group 1 | label |
+	kindProof                                        // | sound 1 | the name of the volume's head |
+	kindRelist                                       // | archived.Relisting |
+	kindGiveUpArchived                               // | archived.GiveUp |, from format 8 on
 )
 
 // The keys of the facts whose values are the archive's URL, or empty, and the catalog.Catalog.Origin of the backup that the operator found there.
@@ -52,6 +53,11 @@ func AppendProof(dst []byte, v *archived.Volume, sound bool) []byte {
 // AppendRelist appends the command that has a volume's entries read from another store.
 func AppendRelist(dst []byte, r *archived.Relisting) []byte {
 	return (&wire.Command{Kind: kindRelist, Body: r.Append(nil)}).Append(dst)
+}
+
+// AppendGiveUpArchived appends the command that gives up those entries of a volume which the store has lost.
+func AppendGiveUpArchived(dst []byte, g *archived.GiveUp) []byte {
+	return (&wire.Command{Kind: kindGiveUpArchived, Body: g.Append(nil)}).Append(dst)
 }
 
 // Archiving is the state of a group's archive. Any goroutine may read it.
@@ -106,6 +112,8 @@ func (b *Broker) archiveCommand() (err error) {
 			return malformed
 		}
 		b.archive, err = a.Relist(r, a.Spent)
+	case kindGiveUpArchived:
+		err = b.giveUpArchived(a)
 	default:
 		sound := c.U8() != 0
 		if sound && a.Next() == nil {
@@ -118,9 +126,26 @@ func (b *Broker) archiveCommand() (err error) {
 	return err
 }
 
+func (b *Broker) giveUpArchived(a Archiving) error {
+	g, err := archived.ReadGiveUp(b.entry.Command.Body)
+	if err != nil {
+		b.entry.Malformed++
+		return err
+	}
+	list, old, err := a.GiveUp(g, a.Spent)
+	if err != nil {
+		return err
+	}
+	dates := b.dates.Calendar()
+	if err = b.topicLog.MakeHoles(g.Losses, dates.Of(old.Stamp.Entry())); err == nil {
+		b.archive = list
+	}
+	return err
+}
+
 // followFloor ends an entry: it drops the volumes that are of no more use.
 func (b *Broker) followFloor() {
-	if len(b.archive.All()) > 0 {
+	if len(b.archive.All())+len(b.archive.GivenUp()) > 0 {
 		a := b.Archiving()
 		b.archive = a.Release(a.Spent).Confine(a.Store)
 	}
@@ -135,4 +160,16 @@ var archiveSection = section{
 		return checkpoint.Image{Write: b.archive.Encode}
 	},
 	Load: func(b *Broker, d *flat.Decoder) { b.archive = archived.Decode(d) },
+}
+
+// archiveGapsSection is loaded after archiveSection.
+var archiveGapsSection = section{
+	Name: "archive gaps", Since: rule.ArchiveHoles,
+	Capture: func(b *Broker) checkpoint.Image {
+		if len(b.archive.GivenUp()) == 0 {
+			return checkpoint.Image{}
+		}
+		return checkpoint.Image{Write: b.archive.EncodeGivenUp}
+	},
+	Load: func(b *Broker, d *flat.Decoder) { b.archive = b.archive.DecodeGivenUp(d) },
 }

@@ -190,7 +190,7 @@ func (b *Broker) control() error {
 		return nil
 	case cmd.Kind == kindAudit && b.entry.Format.Has(rule.AuditTrail):
 		return b.trail.record(b.entry, b.dates.Date())
-	case cmd.Kind >= kindOffer && cmd.Kind <= kindRelist && b.entry.Format.Has(rule.Archive):
+	case cmd.Kind >= kindOffer && cmd.Kind <= kindRelist && b.entry.Format.Has(rule.Archive), cmd.Kind == kindGiveUpArchived && b.entry.Format.Has(rule.ArchiveHoles):
 		return b.archiveCommand()
 	case cmd.Kind > kindDisown:
 		b.stopAtUnknown()

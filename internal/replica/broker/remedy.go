@@ -28,7 +28,7 @@ func IsRemedy(commands []byte) bool {
 				return false
 			}
 		case kindOffer: // it must precede the proof that lets the log go
-		case kindRelist: // readers may be stopped until then
+		case kindRelist, kindGiveUpArchived: // readers may be stopped until then
 		case kindAudit: // it follows every operator's change
 		case kindAdoptFact: // it comes together with revocations, and with changes to the retention
 		case kindDecide:

@@ -59,6 +59,8 @@ var sections = []section{
 	bindingsSection,
 	archiveSection,
 	sectionOf(topicLogOf, topiclog.ListingSection),
+	archiveGapsSection,
+	sectionOf(topicLogOf, topiclog.HolesSection),
 }
 
 func (b *Broker) captureSections() (images []checkpoint.Image) {

@@ -157,8 +157,10 @@ func (l *Log) from(number wire.Commit) []archived.Volume {
 // Locate implements logread.Log.
 func (l *Log) Locate(number wire.Commit) vsr.Op {
 	volumes := l.from(number)
-	if len(volumes) == 0 || number > l.local {
+	if number > l.local || l.local == 0 && len(volumes) == 0 {
 		return l.disk.Locate(number)
+	} else if len(volumes) == 0 { // the archive's last entries are given up
+		return l.disk.Locate(l.local + 1)
 	}
 	v := &volumes[0]
 	if l.located = number; number <= v.After+1 {

@@ -20,21 +20,23 @@ type Discard struct {
 
 // Discards is the discards that the log has yet to move past. It never changes.
 type Discards struct {
-	List     []Discard
+	List []Discard
+	// Holes count for every prefix in Reach and ReachBetween, so that places keep what they have accepted until they have passed those too.
+	Holes    Holes
 	byPrefix prefixes.Map[wire.Commit]
 	lists    prefixes.Map[[]Discard]
 	through  wire.Commit // the highest of them
 }
 
-// NewDiscards keeps the list.
-func NewDiscards(list []Discard) Discards {
-	s := Discards{List: list}
+// With returns other discards, and the same holes. It keeps the list.
+func (s *Discards) With(list []Discard) Discards {
+	next := Discards{List: list, Holes: s.Holes}
 	for _, d := range list {
-		s.byPrefix.Put(d.Prefix, max(d.Through, s.byPrefix.Get([]byte(d.Prefix))))
-		s.lists.Put(d.Prefix, append(s.lists.Get([]byte(d.Prefix)), d))
-		s.through = max(s.through, d.Through)
+		next.byPrefix.Put(d.Prefix, max(d.Through, next.byPrefix.Get([]byte(d.Prefix))))
+		next.lists.Put(d.Prefix, append(next.lists.Get([]byte(d.Prefix)), d))
+		next.through = max(next.through, d.Through)
 	}
-	return s
+	return next
 }
 
 // Of returns the commit number through which a topic's records are discarded, or 0.
@@ -57,7 +59,12 @@ func (s *Discards) When(topic []byte, commit wire.Commit) (moment wire.Commit) {
 func (s *Discards) Reach(prefix []byte) wire.Commit { return s.ReachBetween(prefix, 0, math.MaxUint64) }
 
 // ReachBetween is Reach, for the discards after one moment and by another.
-func (s *Discards) ReachBetween(prefix []byte, after, by wire.Commit) (through wire.Commit) {
+func (s *Discards) ReachBetween(prefix []byte, after, by wire.Commit) wire.Commit {
+	return max(s.listedBetween(prefix, after, by), s.Holes.reachBetween(after, by))
+}
+
+// listedBetween is ReachBetween without the holes.
+func (s *Discards) listedBetween(prefix []byte, after, by wire.Commit) (through wire.Commit) {
 	for _, d := range s.List {
 		if n := min(len(prefix), len(d.Prefix)); d.Prefix[:n] == string(prefix[:n]) && after < d.Moment && d.Moment <= by {
 			through = max(through, d.Through)

@@ -199,6 +199,12 @@ func (r *Reader) LogRemains(after, until wire.Commit, enough, room, examine int)
 	defer r.reset()
 	r.view, r.only = r.viewport.decoder.View(), &Query{}
 	s, own := Remains{After: after, Through: after}, r.keptPortion()
+	if holes := r.view.Discards.Holes.from(after); len(holes) > 0 && holes[0].After <= after {
+		s.Through = min(holes[0].Through, until)
+		return s, nil
+	} else if len(holes) > 0 {
+		until = min(until, holes[0].After)
+	}
 	for op := r.locate(after); s.Through < until && (s.Through == after || s.Examined < examine); op++ {
 		e, err := r.viewport.moveTo(op, r.view.Op)
 		if err != nil {

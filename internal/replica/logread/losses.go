@@ -36,7 +36,7 @@ func (q *Query) judge(v *View) {
 	if q.After < max(a.Released, q.discarded) {
 		answer.Accepted = a.Accepted
 	}
-	answer.Released = a.Passed != LacksNone || q.After < v.Discards.ReachBetween(q.Prefix, 0, a.Accepted)
+	answer.Released = a.Passed != LacksNone || q.After < v.Discards.listedBetween(q.Prefix, 0, a.Accepted)
 	answer.Sure, answer.Onward = q.isSure(a.Passed), answer.Released && (q.AcceptsAll() || q.Early)
 	answer.Foretold = answer.Released && a.Passed == LacksNone && q.After >= v.Floor
 	if q.After < v.Floor {

@@ -2,6 +2,7 @@ package logread
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"corvale.example/harrowgate/internal/base/prefixes"
@@ -64,6 +65,7 @@ func (q *Query) begin(v *View) {
 		q.discarded = v.Discards.Reach(q.Prefix)
 	} else {
 		q.Answer.Floor = max(q.Answer.Floor, v.Discards.through) // so that the edge serves none of them from its memory
+		q.Answer.Floor = max(q.Answer.Floor, v.Discards.Holes.reachBetween(0, math.MaxUint64))
 	}
 	if q.portion = portionOf(v.Ownership, int(q.Generation)); q.portion.generation < int(q.Generation) {
 		q.refuse(wire.RetryLater) // this replica has yet to apply the split, and would repeat the new group's records
@@ -81,6 +83,7 @@ func (q *Query) begin(v *View) {
 	if !q.Answer.Foreign && q.Holder != 0 && !v.Holds(&q.Fetch) {
 		q.refuse(wire.Fenced)
 	}
+	q.meetHoles(v)
 }
 
 // checkHistory refuses a query that begins or ends in another history.

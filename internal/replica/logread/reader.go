@@ -226,6 +226,10 @@ func (r *Reader) scan() error {
 		if err != nil {
 			return err
 		}
+		if len(r.view.Discards.Holes) > 0 && e.First() > r.viewport.end { // its verdicts may be lost
+			r.at = r.viewport.end
+			break
+		}
 		next++
 		if e.Last <= r.at {
 			continue

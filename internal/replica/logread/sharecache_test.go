@@ -177,7 +177,7 @@ func TestACachedRecordIsNotServedOnceItIsDiscarded(t *testing.T) {
 		read.Share = wire.Share{Index: index, Count: 2}
 		l.check(t, r, read)
 	}
-	l.discards = NewDiscards([]Discard{{Through: l.end(), Moment: l.end()}})
+	l.discards = l.discards.With([]Discard{{Through: l.end(), Moment: l.end()}})
 	q, before := &Query{Fetch: read}, l.decoded.Load()
 	if err := r.Serve(q); err != nil || q.Answer.Count > 0 || q.Answer.Result != wire.Truncated || l.decoded.Load() != before {
 		t.Errorf("after %d more entries it gave %d records, and %v: %v", l.decoded.Load()-before, q.Answer.Count, q.Answer.Result, err)

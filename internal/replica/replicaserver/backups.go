@@ -94,7 +94,7 @@ func (b backend) Pulse(ctx context.Context, q admin.PulseQuery) (p admin.Pulse, 
 	}
 	b.enter(func() {
 		b.node.HearFromBackup(q.Copied)
-		p.Archives = b.node.ArchiveNeeds() // of a state that is no later than the pulse's
+		p.Archives, p.GivenUp = b.node.ArchiveNeeds(), b.node.Archive().GivenUp() // of a state that is no later than the pulse's
 		err = b.check(admin.Change{})
 	})
 	if err != nil {

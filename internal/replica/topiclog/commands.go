@@ -5,7 +5,7 @@ import "corvale.example/harrowgate/internal/proto/wire"
 // MayBeGone reports whether a gateway that comes to a record now may not be given it.
 func (st *State) MayBeGone(topic []byte, commit wire.Commit) bool {
 	l := st.lineage.Summary()
-	return !st.Retains(topic, commit) || commit <= max(st.cutOf(topic, commit), st.discards.Of(topic), l.Cancelled) || l.Uncertain.Have(commit)
+	return !st.Retains(topic, commit) || commit <= max(st.cutOf(topic, commit), st.discards.Of(topic), l.Cancelled) || l.Uncertain.Have(commit) || st.discards.Holes.Have(commit)
 }
 
 // ExpectsConfirmation is a fates.Prospect.

@@ -43,7 +43,7 @@ func (st *State) discard(prefix string) error {
 	if d.Moment = d.At; st.entry.Format.Has(rule.DatedLosses) {
 		d.Moment = st.release.ledger.noteDiscard(st.entry.At)
 	}
-	st.discards = logread.NewDiscards(append(others, d))
+	st.discards = st.discards.With(append(others, d))
 	if !st.entry.Format.Has(rule.DiscardsTruncate) {
 		st.waiveDiscard(d)
 	}
@@ -64,9 +64,10 @@ func (l *ledger) noteDiscard(at wire.Commit) wire.Commit {
 // forgetDiscards drops those whose records the log no longer has, and the ledger
 // shows as released.
 func (st *State) forgetDiscards() {
+	st.forgetHoles()
 	done := func(d logread.Discard) bool { return d.At <= min(st.Floor(), st.release.ledger.swept) }
 	if slices.ContainsFunc(st.discards.List, done) {
-		st.discards = logread.NewDiscards(slices.DeleteFunc(slices.Clone(st.discards.List), done))
+		st.discards = st.discards.With(slices.DeleteFunc(slices.Clone(st.discards.List), done))
 	}
 }
 
@@ -100,6 +101,6 @@ var DiscardsSection = checkpoint.Section[*State]{
 			}
 			list = append(list, v)
 		}
-		st.discards = logread.NewDiscards(list)
+		st.discards = st.discards.With(list)
 	},
 }

@@ -28,5 +28,7 @@ var archiveBugs = []bug{
 	{"archive: an idle listener asks the store", quietPass, "if a.Through >= v.Local || v.Ledger == nil {", "if true {"},
 	{"archive: a reader of recent time asks the store", "internal/replica/logread/seek.go", "known && tooOld(archive.Early())", "known && tooOld(archive.Early()) && false"},
 	{"archive: the least age holds the local floor", topicsPart, "if !st.host.Archives() {", "if true {"},
+	{"giving-up: a reader passes a hole untold", "internal/replica/logread/holes.go", "case h.Moment > a.Accepted:", "case false:"},
+	{"giving-up: a hole is forgotten once the floor has passed it", "internal/replica/topiclog/holes.go", "min(st.Floor(), st.release.ledger.prefix(nil).oldest-1)", "st.Floor()"},
 	{"archive: marks lie as far apart as the whole log allows", topicsPart, "st.retention.before(st.host.LocalFloor())", "st.retention.floor"},
 }

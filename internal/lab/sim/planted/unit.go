@@ -41,6 +41,8 @@ var unitBugs = map[bug][]string{
 		"backup/catalog", "TestAVolumeOfASalvagedParent"),
 	{"archive: verify goes by names after a salvage", "internal/backup/catalog/claims.go", "has = sound.Within(c.BoundFor(group)...)", "has = sound.With()"}: unitTest(
 		"backup/catalog", "TestAVolumeOfASalvagedParent"),
+	{"archive: a volume is whole if its entries are there under any tag", "internal/backup/flaws.go", "xxh3.HashString(row.Name)); listed {", "xxh3.HashString(row.Name)); listed || true {"}: unitTest(
+		"backup", "TestACopyThatWasMadeDuringWrites"),
 	{"archive: only a chain's entries are indexed again", "internal/backup/relist.go", "if on.group == v.Group && ", "if false && "}: unitTest(
 		"backup", "TestASwitchToTheArchivesOwnStore"),
 	{"archive: the listing is content with any copy of the entries", "internal/backup/listing.go", "group < len(read) && found != nil", "group < len(read) && false"}: unitTest(

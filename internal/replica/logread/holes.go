@@ -1,0 +1,76 @@
+package logread
+
+import (
+	"slices"
+	"sort"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// A Hole is the records of all topics after one commit number through another, which the archive has lost and an operator has given up.
+// No pass reads across one: a query ends where it begins, and the next is judged there as at a discarded record.
+type Hole struct {
+	After, Through wire.Commit
+	Moment         wire.Commit // as in Discard
+	Time           int64       // none of its records is later, unless the date has fallen; 0 if that is not known
+}
+
+// Holes are in order and apart. They never change.
+type Holes []Hole
+
+// from returns those that a reader has yet to pass.
+func (hs Holes) from(after wire.Commit) Holes {
+	return hs[sort.Search(len(hs), func(i int) bool { return hs[i].Through > after }):]
+}
+
+// Have reports whether a commit number lies in one.
+func (hs Holes) Have(commit wire.Commit) bool {
+	rest := hs.from(commit - 1)
+	return len(rest) > 0 && rest[0].After < commit
+}
+
+// With adds one that was given up after the others. It takes in those that it touches.
+func (hs Holes) With(h Hole) Holes {
+	first := sort.Search(len(hs), func(i int) bool { return hs[i].Through >= h.After })
+	end := first
+	for ; end < len(hs) && hs[end].After <= h.Through; end++ {
+		if h.After, h.Through = min(h.After, hs[end].After), max(h.Through, hs[end].Through); hs[end].Time == 0 || h.Time != 0 && hs[end].Time > h.Time {
+			h.Time = hs[end].Time
+		}
+	}
+	return slices.Concat(hs[:first], Holes{h}, hs[end:])
+}
+
+// reachBetween is Discards.ReachBetween.
+func (hs Holes) reachBetween(after, by wire.Commit) wire.Commit {
+	for _, h := range slices.Backward(hs) {
+		if after < h.Moment && h.Moment <= by {
+			return h.Through
+		}
+	}
+	return 0
+}
+
+// meetHoles takes a query over the holes at its start, or refuses it there, and ends it at the next.
+func (q *Query) meetHoles(v *View) {
+	a := &q.Answer
+	for _, h := range v.Discards.Holes.from(a.Through) {
+		end := min(h.Through, q.end)
+		switch {
+		case q.done || a.Through >= q.end:
+			return
+		case q.Set != nil: // a feed has no prefix to judge by, and its readers ask for themselves
+			q.refuse(wire.Truncated)
+		case a.Through < h.After:
+			q.end = min(q.end, h.After)
+			return
+		case v.Ledger.Quiet(q.Prefix, a.Through) >= end, h.Time != 0 && h.Time < q.Since && len(v.Falls) == 0:
+			a.Through = end
+		case h.Moment > a.Accepted:
+			q.truncate(MayLack)
+			a.Floor = max(a.Floor, h.Through)
+		default:
+			a.Through, a.Released, a.Sure, a.Foretold, q.done = end, true, false, false, true
+		}
+	}
+}

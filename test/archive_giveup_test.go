@@ -1,0 +1,187 @@
+package test
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+type lostSpan struct{ After, Through wire.Commit }
+
+// giveUp runs the command, and returns the spans of all groups.
+func (c *cluster) giveUp(flags ...string) (spans []lostSpan) {
+	c.t.Helper()
+	var printed struct{ Spans []lostSpan }
+	c.must(json.Unmarshal([]byte(c.command(append(argv("archive give-up --force --json --timeout 50s --from"), flags...))), &printed))
+	return printed.Spans
+}
+
+// commitsOfReadings returns their commit numbers, in the order of a.readings.
+func (a *archiving) commitsOfReadings() (commits []wire.Commit) {
+	for line := range strings.Lines(a.command(argv("consume meters/ --json --timeout 50s"))) {
+		var record struct {
+			Commit  json.Number
+			Payload []byte
+		}
+		if a.must(json.Unmarshal([]byte(line), &record)); record.Payload != nil {
+			commit, err := strconv.ParseUint(record.Commit.String(), 10, 64)
+			a.must(err)
+			commits = append(commits, wire.Commit(commit))
+		}
+	}
+	return commits
+}
+
+// outside returns the readings that lie in none of some spans.
+func (a *archiving) outside(spans []lostSpan, commits []wire.Commit) (left []string) {
+	for i, reading := range a.readings {
+		if i >= len(commits) || !slices.ContainsFunc(spans, func(s lostSpan) bool { return s.After < commits[i] && commits[i] <= s.Through }) {
+			left = append(left, reading)
+		}
+	}
+	return left
+}
+
+func (a *archiving) emptyCaches() {
+	for _, r := range a.Replicas {
+		a.must(r.Kill(), r.Start())
+		a.command(argv("status --wait --timeout 50s"))
+	}
+}
+
+func TestEveryReaderGetsPastJustTheRecordsOfAnObjectThatIsGivenUp(t *testing.T) {
+	a := startArchiving(t, t.TempDir)
+	a.outgrowDisks()
+	a.awaitPruning()
+	commits := a.commitsOfReadings()
+	if spans := a.giveUp(a.to); len(spans) > 0 {
+		t.Fatalf("of a sound archive it gives up %v", spans)
+	}
+	a.hideOldPiece()
+	a.emptyCaches()
+	a.commandFails([]string{"archive", "give-up", "--from", a.to, "--timeout", "50s"}, "again with --force")
+	a.commandFails(argv("consume meters/ --timeout 50s"), "archive give-up")
+	spans := a.giveUp(a.to)
+	left := a.outside(spans, commits)
+	if lost := len(a.readings) - len(left); len(spans) != 1 || lost == 0 || lost > archiveMeters/2 { // an object has at most 18
+		t.Fatalf("it gives up %v, which have %d readings", spans, lost)
+	}
+	a.emptyCaches()
+
+	a.expectReadingsOf("meters/", left)
+	a.expectReadingsOf("meters/7/", slices.DeleteFunc(a.of(7), func(r string) bool { return !slices.Contains(left, r) }))
+	python := exec.CommandContext(a.ctx(), "python3", "-c", `
+import sys
+from harrowgate import Consumer
+for batch in Consumer(sys.argv[1:2], sys.argv[2], "meters/", after=int(sys.argv[3]), skip_released=True):
+    sys.stdout.buffer.writelines(r.payload[:20] + b"\n" for r in batch.records)
+    if batch.caught_up:
+        break`, a.Gateways()[0], a.readerFile("python"), fmt.Sprint(commits[0]))
+	python.Dir, python.Stderr = "../clients/python", t.Output()
+	printed, err := python.Output()
+	a.must(err)
+	expectReadings(t, "Python", string(printed), left[1:])
+	if _, err := exec.LookPath("kcat"); err == nil {
+		_, pem := a.issueByCommand("tools --role consumer --all-topics")
+		a.addKafkaTopic(1)
+		command := kcat(a.Config.KafkaAddresses()[0], pem, argv("-C -t meters -o beginning -e -q")...)
+		printed, err := exec.CommandContext(a.ctx(), command[0], command[1:]...).Output()
+		a.must(err)
+		expectReadings(t, "kcat", string(printed), left)
+	}
+
+	a.eventually("nothing warns of the loss any more, and the backup has a time again", func() error {
+		a.write(1)
+		status, _ := a.tryCommand("status")
+		if _, err := a.verifyBackup(a.to); err != nil || strings.Contains(status, "LOST") || strings.Contains(status, "is put back") {
+			return errors.Join(err, errors.New(status))
+		}
+		return nil
+	})
+	a.awaitBackup(a.to)
+	left = a.outside(spans, commits)
+	a.restoreFrom(a.to).expectReadingsOf("meters/", left)
+
+	before, err := a.tryCommand(argv("consume meters/ --name billing --timeout 50s")...)
+	if want := slices.IndexFunc(commits, func(c wire.Commit) bool { return c > spans[0].After }); err == nil || !strings.Contains(err.Error(), "--skip-released") || strings.Count(before, "\n") != want {
+		t.Fatalf("billing gets %d readings of the %d before the loss: %v", strings.Count(before, "\n"), want, err != nil)
+	}
+	expectReadings(t, "billing", before+a.command(argv("consume meters/ --name billing --skip-released --timeout 50s")), left)
+	a.eventually("the archive shrinks", func() error {
+		a.write(archiveMeters)
+		a.command(argv("consume meters/ --name billing --timeout 50s"))
+		if primary, _ := a.roles(); a.status(primary).Archive.Bytes > int64(archiveBudget)/2 {
+			return errors.New("it has not")
+		}
+		return nil
+	})
+}
+
+func TestASinkOfTwoGroupsLosesOnlyTheBlockWithAChangedByte(t *testing.T) {
+	a := startArchiving(t, t.TempDir)
+	office := a.backOffice()
+	sink := office.sink("meters/", "--name", "office")
+	office.command(sink)
+	copied := len(a.readings)
+	a.write(2 * copied)
+	a.outgrowDisks()
+	commits := a.commitsOfReadings()
+	a.resize("split 0") // so both groups read the object
+	a.write(archiveMeters)
+	a.must(a.endBackup(syscall.SIGTERM))
+	block := a.oldBlock(commits[copied])
+	object, err := os.ReadFile(filepath.Join(a.to, block.Name))
+	a.must(err)
+	object[block.Offset+block.Length/2] ^= 1
+	a.must(os.WriteFile(filepath.Join(a.to, block.Name), object, 0o600))
+	a.emptyCaches()
+
+	office.commandFails(sink, "archive give-up")
+	spans := a.giveUp(a.to)
+	left := a.outside(spans, commits)
+	if lost := len(a.readings) - len(left); lost == 0 || lost > 5 { // a block has up to three, and the verdicts of one more
+		t.Fatalf("it gives up %v, which have %d readings", spans, lost)
+	}
+	office.commandFails(sink, "--skip-released")
+	office.command(append(sink, "--skip-released"))
+	office.expectRows("SELECT split_part(convert_from(payload, 'UTF8'), ' ', 1) FROM readings", left...)
+}
+
+func TestNothingIsGivenUpThatAReplicaOrAnotherBackupHas(t *testing.T) {
+	a, second := startArchiving(t, t.TempDir), t.TempDir()
+	endSecond := a.background("backup", "--follow", "--to", second)
+	a.outgrowDisks()
+	a.awaitBackup(second)
+	commits := a.commitsOfReadings()
+	lost, _ := a.hideOldPiece()
+	a.eventually("it names the second backup", func() error {
+		_, err := a.tryCommand("archive", "give-up", "--from", a.to)
+		if err == nil || !strings.Contains(err.Error(), "has every archived record") {
+			return errors.Join(fmt.Errorf("it does not, without %s", lost), err)
+		}
+		return nil
+	})
+
+	// The operator takes the archive for gone, and the second backup has lost an object too.
+	a.must(endSecond(syscall.SIGTERM), a.endBackup(syscall.SIGTERM))
+	hidePiecesOf(a.cluster, second, a.oldBlock(commits[len(commits)/3]).First)
+	a.commandFails([]string{"archive", "give-up", "--force", "--from", second, "--gone", a.to, "--timeout", "50s"}, "can read entry")
+	a.must(os.RemoveAll(a.to))
+	spans := a.giveUp(second, "--gone", a.to)
+	left := a.outside(spans, commits)
+	if lost := len(a.readings) - len(left); lost == 0 || lost > archiveMeters/2 {
+		t.Fatalf("it gives up %v, which have %d readings", spans, lost)
+	}
+	a.emptyCaches()
+	a.expectReadingsOf("meters/ --name billing --skip-released", left)
+}
