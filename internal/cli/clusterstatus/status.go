@@ -163,7 +163,7 @@ func Survey(ctx context.Context, op *cli.Operator) Report {
 	if s.unseen = mayServeUnseen(op, s); s.unseen {
 		s.Problem = "too few replicas answer at their present hosts, but the old machines of " + admin.ListReplicas(unjoined(op, s.Overview)) + " may be serving"
 	}
-	s.Warnings = cli.OrEmpty(slices.Concat(restoreWarnings(s), s.strayWarnings(nil), Warnings(op, s), replacedWarnings(op, s), s.unansweredWrites(nil), returnWarnings(s), startAdvice(s), moveWarnings(s), healingWarnings(s), spareWarnings(s), resizeWarnings(s), copyWarnings(s)))
+	s.Warnings = cli.OrEmpty(slices.Concat(restoreWarnings(s), s.strayWarnings(nil), Warnings(op, s), owedHoldWarnings(op, s), replacedWarnings(op, s), s.unansweredWrites(nil), returnWarnings(s), startAdvice(s), moveWarnings(s), healingWarnings(s), spareWarnings(s), resizeWarnings(s), copyWarnings(s)))
 	return s
 }
 

@@ -15,6 +15,8 @@ import (
 
 	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/cli"
+	"corvale.example/harrowgate/internal/cli/clusterstatus"
+	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/ops/salvage"
@@ -97,6 +99,28 @@ func storeOwedHolds(ctx context.Context, c config.Cluster, needed func(folders.O
 	return outcomes, folders.SaveOwedHolds(c, left)
 }
 
+// insistOnHolds is for a running cluster, which may have ceased to read some of those stores. It warns of each hold that it still owes.
+func insistOnHolds(ctx context.Context, op *cli.Operator) {
+	outcomes, err := storeOwedHolds(ctx, op.Cluster, func(h folders.OwedHold) bool {
+		asking, cancel := context.WithTimeout(ctx, op.Timeout)
+		defer cancel()
+		return slices.ContainsFunc(op.Groups, func(g *admin.Client) bool { // a split's child relies on its parent's hold
+			list, _, err := g.Volumes(asking)
+			return err != nil || slices.Contains(list.Stores(), h.Store)
+		})
+	})
+	if err != nil {
+		op.Warn(err)
+	}
+	for _, h := range outcomes {
+		if !h.stored {
+			op.Warn(errors.New(clusterstatus.DescribeOwedHold(h.group, h.Store)))
+		} else if h.Trouble != "" {
+			op.Warn(fmt.Errorf("the archived records of group %d may NOT all be in %s: %s", h.group, cli.Quote(h.Store), h.Trouble))
+		}
+	}
+}
+
 // holdApart takes one step by runApart.
 func holdApart(ctx context.Context, timeout time.Duration, step string, successor config.ID, group int, s *salvage.SharedArchive) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, errSilentStore)
@@ -142,18 +166,5 @@ func writeHold(w io.Writer, s salvage.SharedArchive) {
 	}
 	if s.Trouble != "" {
 		fmt.Fprintf(w, "They may NOT all be there: %s. Stop any backup that prunes that store.\n", s.Trouble)
-	}
-}
-
-func keepArchive(ctx context.Context, successor config.ID, group int, report *salvage.Report) {
-	for i := range report.Archive {
-		s := &report.Archive[i]
-		err := holdApart(ctx, holdTimeout, stepKeep, successor, group, s)
-		if err == nil && s.Trouble == "" {
-			err = holdApart(ctx, checkTimeout, stepCheck, successor, group, s)
-		}
-		if err != nil {
-			s.Trouble = err.Error()
-		}
 	}
 }

@@ -139,6 +139,7 @@ that was upgraded from 0.3.0 or earlier waits for before it deletes read records
 				return err
 			}
 		}
+		insistOnHolds(ctx, op) // last, since no gateway is to wait for a store
 		return errors.Join(op.Print(struct {
 			Groups []*groupRestore `json:"groups"`
 		}{cli.OrEmpty(groups)}, func(w io.Writer) { writeRestores(op, w, groups) }), err)

@@ -95,7 +95,7 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 		if err != nil {
 			return noteSplits(op, err)
 		}
-		keepArchive(cmd.Context(), successor.ID, 0, &report)
+		keepArchives(cmd.Context(), op.Output, successor, []salvage.Restored{{Report: report}})
 		return op.Print(struct {
 			Cluster config.ID `json:"cluster"`
 			salvage.Report
@@ -153,7 +153,7 @@ func salvageGroup(ctx context.Context, op *cli.Operator, survivor salvage.Surviv
 	if err != nil {
 		return noteSplits(op, err)
 	}
-	keepArchive(context.WithoutCancel(ctx), op.Cluster.ID, group, &report) // a salvage often outlasts --timeout
+	keepArchives(context.WithoutCancel(ctx), op.Output, op.Cluster, []salvage.Restored{{Group: group, Report: report}}) // a salvage often outlasts --timeout
 	err = op.Print(struct {
 		cli.InGroup
 		salvage.Report

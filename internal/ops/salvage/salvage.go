@@ -128,6 +128,9 @@ func Run(old config.Cluster, survivor Survivor, dir string, replace bool) (succe
 		return errors.Join(from.writeBlocklists(c, &report), from.writeNames(c, 0, &report), report.writeWills(c, 0))
 	}
 	last := func(c config.Cluster) error {
+		if err := OweHolds(c, Restored{Report: report}); err != nil {
+			return err
+		}
 		from.record(c, &report)
 		return folders.Adopt(&c, survivor.Listeners)
 	}
@@ -292,7 +295,8 @@ func RunGroup(c *config.Cluster, survivor Survivor, names []broker.Name, current
 		}
 		from.leaveTrace(Trace{group.Index: wire.Commit(report.Began)})
 		salvaged, _ := c.Seat(from.place)
-		return errors.Join(from.writeBlocklists(*c, &report), report.writeWills(*c, salvaged.Index)) // the replicas keep their folders
+		owing := OweHolds(*c, Restored{Group: group.Index, Report: report})
+		return errors.Join(owing, from.writeBlocklists(*c, &report), report.writeWills(*c, salvaged.Index)) // the replicas keep their folders
 	}
 	err = folders.RemakeGroup(c, group.Index, fill)
 	if lineup, later := errors.AsType[laterLineupError](err); later {
