@@ -117,9 +117,7 @@ func (d *device) checkTag() {
 	w, earlier := d.w, d.asksAfter
 	d.asksAfter = nil
 	if told == nil || told.Forgotten {
-		if w.plan.UpgradeBy == 0 {
-			w.failf("%s cannot learn its last tag", d.cred.name)
-		}
+		w.failf("%s cannot learn its last tag", d.cred.name)
 		return
 	}
 	w.count("client: learned its last tag", 1)

@@ -108,7 +108,7 @@ func (o *oracle) learnWrites(e vsr.Entry, s *sessionHistory, submit *wire.Submit
 		if reply.Result == wire.Applied {
 			o.addRecord(e, wr, s, n, reply)
 			wr.loggedTag = logged.Tag
-			if logged.Tag != wr.Tag && (logged.Tag != 0 || o.w.plan.UpgradeBy == 0) {
+			if logged.Tag != wr.Tag {
 				o.w.failf("write %d has tag %d, and its record %d", wr.index, wr.Tag, logged.Tag)
 			}
 		}

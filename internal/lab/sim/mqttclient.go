@@ -84,17 +84,17 @@ func (w *World) startMQTT() {
 		c.shuffles, c.eager, c.identical = w.chance(0.3), w.chance(0.5), c.qos == 2 && w.chance(0.5)
 		if i == 1 && !w.plan.Group.Several() { // with several groups a gateway may follow only commands
 			c.becomeSubscriber()
-			if w.plan.UpgradeBy == 0 && w.chance(0.3) {
+			if w.chance(0.3) {
 				c.subscribeAtQoS2()
 			}
 		}
 		c.omitsDUP, c.tags = w.chance(0.3), c.Version == mqtt.V5 && !c.identical && w.chance(0.5)
 		w.self.every(pick(w.rand, 30*ms, 100*ms, 300*ms), c.tick)
 	}
-	if w.mqttClients > 0 && w.plan.UpgradeBy == 0 && w.chance(0.5) {
+	if w.mqttClients > 0 && w.chance(0.5) {
 		w.self.every(100*ms, w.addWillClient().comeAndGo)
 	}
-	if w.mqttClients > 0 && w.plan.UpgradeBy == 0 && !w.plan.Group.Several() && w.chance(0.5) {
+	if w.mqttClients > 0 && !w.plan.Group.Several() && w.chance(0.5) {
 		w.mqtt[0].retains, w.mqtt[len(w.mqtt)-1].retains = w.chance(0.5), true
 		w.addDashboard()
 		w.addMembers(pick(w.rand, 0, 2, 3))
@@ -154,8 +154,7 @@ func (c *mqttClient) publish() {
 	for slices.ContainsFunc(c.outstanding, func(other *mqttMessage) bool { return other.id == m.id }) {
 		m.id++
 	}
-	// Every edge has heard of the format by the time that the cluster serves anybody, unless it is being upgraded.
-	if m.tagged = c.tags && c.w.plan.UpgradeBy == 0; m.tagged {
+	if m.tagged = c.tags; m.tagged {
 		m.properties = mqttclient.Codec{}.WithUser("number", strconv.Itoa(m.number)).With(mqtt.Field{ID: mqtt.CorrelationData, Value: []byte{0, byte(m.number)}}).Properties
 	}
 	// Only listeners and the MQTT subscriber expect to lack a record that has expired.

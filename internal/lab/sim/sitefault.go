@@ -71,7 +71,7 @@ func halfWorkingSiteForGood(w *World, r *rand.Rand) (check func()) {
 	}
 	strike(r.IntN(len(w.machines)))
 	return func() {
-		unfit := func(m *machine) bool { return m.lacking() != "" || m.format < wire.Format7 || m.node.Status().DiskFull }
+		unfit := func(m *machine) bool { return m.lacking() != "" || m.node.Status().DiskFull }
 		w.runFor(siteFaultWatch)
 		if slices.ContainsFunc(w.machines, unfit) || w.primary() == nil {
 			return // only the run's end mends what is left

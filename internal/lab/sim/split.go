@@ -211,7 +211,7 @@ func (w *World) addPublishers() {
 		c.qos, c.window, c.eager, c.tags = pick[uint8](w.rand, 2, 2, 1), pick(w.rand, 1, 4, 40), w.chance(0.5), w.chance(0.5)
 		w.self.every(pick(w.rand, 30*ms, 100*ms, 300*ms), c.tick)
 	}
-	for i := 0; i < 2 && w.plan.UpgradeBy == 0; i++ { // format 4 has no wills
+	for range 2 {
 		w.self.every(100*ms, w.addWillClient().comeAndGo)
 	}
 }
@@ -219,7 +219,7 @@ func (w *World) addPublishers() {
 // playSplits is play for a cluster that grows.
 func (w *World) playSplits(seed uint64, with features) Result {
 	w.plan.allowSplits()
-	w.cluster.emptying = with.emptying && w.plan.UpgradeBy == 0
+	w.cluster.emptying = with.emptying
 	if with.orders || with.mqtt {
 		w.plan.Limits.Topics = max(w.plan.Limits.Topics, 64)
 	}

@@ -134,7 +134,7 @@ func (w *World) play(seed uint64, with features) Result {
 	if grouped {
 		w.plan.joinCluster(0, pick(r, 2, 2, 3))
 	}
-	if with.growth && !grouped && w.plan.UpgradeBy == 0 {
+	if with.growth && !grouped {
 		w.plan.addGrowth(r)
 	}
 	w.guard(func() {
