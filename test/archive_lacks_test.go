@@ -151,15 +151,13 @@ func TestAHoldThatASalvageCouldNotStoreIsInsistedOn(t *testing.T) {
 	a := startArchiving(t, t.TempDir)
 	a.outgrowDisks()
 	away := filepath.Join(t.TempDir(), "away")
-	a.agree()
-	a.must(a.endBackup(syscall.SIGTERM), a.Close(), os.Rename(a.to, away))
-	out, _ := a.salvageTo()
-	a.useSuccessor(out, func(next *cluster) {
-		next.awaitStatus("NO HOLD")
-		a.must(os.Rename(away, a.to))
-		next.finishRestore()
-		if status := next.command(argv("status")); strings.Contains(status, "NO HOLD") || len(a.holdsIn(a.to)) != 1 {
-			t.Errorf("the store has the holds %q, and status says: %s", a.holdsIn(a.to), status)
-		}
-	})
+	a.must(a.endBackup(syscall.SIGTERM), os.Rename(a.to, away))
+	next := a.standby() // by a salvage
+	next.finishRestore()
+	next.awaitStatus("NO HOLD")
+	a.must(os.Rename(away, a.to))
+	next.finishRestore()
+	if status := next.command(argv("status")); strings.Contains(status, "NO HOLD") || len(a.holdsIn(a.to)) != 1 {
+		t.Errorf("the store has the holds %q, and status says: %s", a.holdsIn(a.to), status)
+	}
 }
