@@ -25,7 +25,7 @@ Files of 0.7.0 name no owner, and must still open. Files of this version must st
 - `data/stay.json` has the date of the stay in which the data was last current. It is written only once the replica has rejoined, so a restart does not make old data count.
 - `made.json` dates the folder. A file that names no owner is the node's own, unless it was last written before that date. So 0.7.0's leftovers are caught too, and a rollback loses nothing.
 
-A mover keeps earlier data as a head start. If its tail was never committed, the hash chain shows that, and the mover stops with the cause.
+A mover keeps earlier data as a head start. Once a source serves, it drops the entries that it does not know to be committed. The first version kept them, and left a wrong tail to the hash chain. That was safe, but the mover then stopped, as the simulator showed in its 66th seed. With the change, 645 moves back in 1,500 seeds passed. Dropping them before a source serves would destroy writes if an operator has carried every disk to the new hosts.
 
 ## What is left
 

@@ -104,7 +104,7 @@ func TestNoNodeBelievesTheFilesThatAnotherClusterLeftOnItsHost(t *testing.T) {
 	inBothVersions(t, func(t *testing.T, unnamed bool) {
 		c := start(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
 		name := inGroup("meter", 0)
-		meter, nodes := c.client(name, 1), []*local.Node{c.Replicas[0].Node}
+		meter, nodes := c.client(name, 1), []*local.Node{c.Replicas[0].Node, c.Edges[0]}
 		for _, node := range nodes {
 			c.must(node.Stop())
 			c.leaveAnothersFiles(node.Dir, unnamed, name, c.Config.ReplicaName(1))

@@ -86,7 +86,11 @@ func CheckNoneMoving(ctx context.Context, op *cli.Operator, names []string) (unk
 		return nil, nil //nolint:nilerr // renewing is how the folder gets a usable admin.pem
 	}
 	defer op.Groups.Close()
-	if !filed && !slices.ContainsFunc(names, op.Groups.PeekDirectory(ctx).HasMove) {
+	directory := op.Groups.PeekDirectory(ctx)
+	if err := checkNoneRebuilding(ctx, op, directory, names); err != nil {
+		return nil, err
+	}
+	if !filed && !slices.ContainsFunc(names, directory.HasMove) {
 		return nil, nil
 	}
 	for group, status := range SurveyGroups(ctx, op) {
@@ -101,6 +105,21 @@ func CheckNoneMoving(ctx context.Context, op *cli.Operator, names []string) (unk
 		}
 	}
 	return unknown, nil
+}
+
+// checkNoneRebuilding refuses a replica for which a spare is copying. The take-over would not revoke a certificate that is newer than the seat.
+func checkNoneRebuilding(ctx context.Context, op *cli.Operator, directory admin.Directory, names []string) error {
+	if len(directory.Healing(op.Cluster.ID).Spares) == 0 {
+		return nil
+	}
+	for _, status := range SurveyGroups(ctx, op) {
+		for _, r := range status.Replicas {
+			if h := r.Healing; h != nil && h.Rebuild != nil && slices.Contains(names, h.Rebuild.Replica) {
+				return fmt.Errorf("nothing was renewed, because %s is being rebuilt on %s; let that finish, or name only other nodes", h.Rebuild.Replica, h.Rebuild.Spare)
+			}
+		}
+	}
+	return nil
 }
 
 // remembersMoves is false of a replica that has started on an empty disk, and has yet to join.

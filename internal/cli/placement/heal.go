@@ -114,16 +114,16 @@ A host that has room for several replicas gets several spares.`,
 func newHealRemoveCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "remove SPARE",
-		Short:   "Give a spare no seat from now on",
-		Long:    "Give a spare no seat from now on. A rebuild for which it is copying is called off. This is also the remedy for a stolen spare.",
+		Short:   "Revoke a spare, and give it no seat from now on",
+		Long:    "Revoke a spare, and give it no seat from now on. A rebuild for which it is copying is called off. This is also the remedy for a stolen spare.",
 		Example: "  harrowgate heal remove spare-k3xq7a --dir grid",
 		Args:    cli.OneArgument("a spare's name"),
 	}
 	return onPool(cmd, func(ctx context.Context, op *cli.Operator, pool *spares.Pool, args []string) error {
-		if err := pool.Remove(ctx, args[0]); err != nil {
+		if err := pool.Remove(ctx, args[0], op.Revoker().Record); err != nil {
 			return err
 		}
-		return op.Printf(map[string]string{"removed": args[0]}, "Removed %s. Stop it, and erase its folder.", args[0])
+		return op.Printf(map[string]string{"removed": args[0]}, "Removed and revoked %s. Stop it, and erase its folder.", args[0])
 	})
 }
 

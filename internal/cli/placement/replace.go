@@ -71,6 +71,8 @@ it votes or answers.`,
 		if r := status.Replicas[index]; r.Error == "" {
 			return fmt.Errorf("replica %d is running (its status is %s); stop it first, or see \"harrowgate move\"", index, r.Status.Status)
 		}
+		shutOut, moves := status.Places()
+		op.Cluster = op.Cluster.WithMoves(op.Client.Group.Index, moves) // a spare may have taken over since the command began
 		clusterstatus.LearnMovePlans(op, op.Client.Group.Index, status)
 		forgetCalledOffMove(op, index, status)
 		directory := op.Groups.PeekDirectory(ctx)
@@ -91,8 +93,12 @@ it votes or answers.`,
 		if err := folders.Adopt(&op.Cluster, running); err != nil {
 			return err
 		}
+		before := op.Cluster
 		credential, err := folders.ReplaceReplica(&op.Cluster, op.Place(index), *host)
 		if err != nil {
+			return err
+		}
+		if err := folders.BriefReplacement(op.Cluster, op.Place(index), shutOut, moves); err != nil {
 			return err
 		}
 		folder, err := folders.FitReplacement(op.Cluster, op.Place(index), cmp.Or(*budget, running.Budget()), running)
@@ -103,9 +109,14 @@ it votes or answers.`,
 			NodeFolder: replicaFolder(op.Cluster, op.Place(index)), DiskBudget: int64(folder.DiskBudget), Unasked: cli.OrEmpty(unasked),
 			moved: *host != "", blind: *budget == 0 && running.Budget() == 0,
 		}
-		op.Revoker().Record(admin.Revocation{Name: credential.Name, IssuedBefore: credential.Issued})
+		revocation := admin.Revocation{Name: credential.Name, IssuedBefore: credential.Issued}
+		op.Revoker().Record(revocation)
 		if status.Primary != nil { // otherwise the cluster may be waiting for this very replacement
-			err = op.Client.Supersede(ctx, credential)
+			err = op.Client.SupersedeSince(ctx, credential, status.Replicas[*status.Primary].Commit)
+			if errors.Is(err, admin.ErrInvalid) {
+				op.Revoker().Strike(revocation)
+				return errors.Join(fmt.Errorf("nothing was replaced: %w", err), folders.AbandonReplacement(before, op.Place(index)))
+			}
 			done.Revoked = err == nil
 			recordSiteOf(ctx, op, *host)
 		}

@@ -2,6 +2,7 @@ package edgeserver
 
 import (
 	"context"
+	"time"
 
 	"corvale.example/harrowgate/internal/base/nowait"
 	"corvale.example/harrowgate/internal/edge/hub"
@@ -18,8 +19,7 @@ type keptRevocations struct {
 }
 
 // open reads the file, and gives its revocations to the groups' cores.
-func (k *keptRevocations) open(dir string, hubs []*hub.Hub) (err error) {
-	folder := config.Folder{Dir: dir}
+func (k *keptRevocations) open(folder config.Folder, hubs []*hub.Hub) (err error) {
 	k.news = make(chan struct{}, 1)
 	if k.list, _, err = blocklist.Open(folder); err != nil {
 		return err
@@ -44,14 +44,20 @@ func (k *keptRevocations) add(list []wire.Revocation) {
 
 // run saves what is added, until ctx ends.
 func (k *keptRevocations) run(ctx context.Context, warn func(string, ...any)) {
+	var retry <-chan time.Time
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-k.news:
+		case <-retry:
 		}
-		if err := k.list.Save(); err != nil {
-			warn("cannot store revocations, so after a restart this edge knows only those of the groups that it reaches", "error", err)
+		err := k.list.Save()
+		if err != nil && retry == nil {
+			warn("cannot store revocations; it tries again, and if it restarts first it knows only those of the groups that it reaches", "error", err)
+		}
+		if retry = nil; err != nil {
+			retry = time.After(time.Second)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/spares"
+	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 // FreeAddressesOn is FreeAddresses for any loopback host.
@@ -60,7 +61,7 @@ func (c *Cluster) NewSpares() (made []*Node) {
 	entries, _ := os.ReadDir(c.Dir) // the next call tries again
 	for _, entry := range entries {
 		dir := filepath.Join(c.Dir, entry.Name())
-		if !strings.HasPrefix(entry.Name(), spares.Prefix) || slices.ContainsFunc(c.others.spares, func(n *Node) bool { return n.Dir == dir }) {
+		if !strings.HasPrefix(entry.Name(), pki.SparePrefix) || slices.ContainsFunc(c.others.spares, func(n *Node) bool { return n.Dir == dir }) {
 			continue
 		}
 		if folder, err := config.LoadSpare(dir); err == nil && config.IsLoopback(config.Host(folder.Admin)) {
@@ -86,7 +87,7 @@ func (c *Cluster) Seat(group, index int) (latest *Replica) {
 		if err != nil || r.History() != c.Config.History(group) || r.Credential.Name != c.Config.ReplicaName(place) || r.Credential.Lineup != c.Config.Lineup(group).Number {
 			continue
 		}
-		if book, err := r.OpenBook(); err == nil && book.Residence(index) == r.Residence() && r.Residence().Since > since {
+		if book, err := r.OpenBook(); err == nil && book.Residence(index).Since == r.Residence().Since && r.Residence().Since > since {
 			latest, since = &Replica{Node: n, Index: place, Data: r.DataDir(), Peer: r.Residence().Peer}, r.Residence().Since
 		}
 	}

@@ -40,16 +40,16 @@ func (f *following) start() {
 		m.stopped(err)
 		return
 	}
-	if m.former != nil && (found.Damaged || found.Meta.Whole) {
+	if m.former != nil && !m.onCopy && (found.Damaged || found.Meta.Whole) {
 		w.failf("P9: a copy that has been cut short holds %+v", found)
 	}
 	t := &task{w: w}
 	follower := &moving.Follower{
-		Goal: f.goal(t), Roams: m.seated, Lineup: m.lineupNumber(), Home: m.index % len(f.sources()), Rate: pick[int64](w.rand, 50_000, 1<<20),
+		Goal: f.goal(t), Roams: m.seated, Leftover: m.former != nil && m.onCopy, Lineup: m.lineupNumber(), Home: m.index % len(f.sources()), Rate: pick[int64](w.rand, 50_000, 1<<20),
 		Book: fixedBook(len(f.sources())), Disk: disk, Clock: taskClock{w, t, f.speed}, Tell: f.tell, Gained: func() { f.gains++ },
 		Dial: func(_ context.Context, i int, _ string) (net.Conn, error) { return f.dial(t, f.sources()[i]) },
 	}
-	if found.Meta.Whole || m.former == nil && !moving.MayBeACopy(disk, found, m.lineupNumber()) {
+	if found.Meta.Whole && !follower.Leftover || m.former == nil && !moving.MayBeACopy(disk, found, m.lineupNumber()) {
 		m.begin()
 		m.runNode(disk, found)
 		return

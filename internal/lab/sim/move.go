@@ -21,6 +21,7 @@ type move struct {
 	w         *World
 	old, next *machine
 	done      bool
+	undone    bool          // see moveBack
 	seat      *healing.Seat // nil if an operator has asked for it
 }
 
@@ -37,6 +38,22 @@ func (w *World) startMove(old *machine) *move {
 	w.moves = append(w.moves, v)
 	v.begin()
 	return v
+}
+
+// moveBack has each replica that has moved return to its first machine, onto the data that it left there. It looks until the faults end.
+func (w *World) moveBack() {
+	for _, v := range w.moves {
+		if index := v.next.index; v.done && v.old.retired && v.old.former == nil && !v.undone && w.machines[index] == v.next {
+			back := w.newMove(v.next, v.next.issued+1)
+			back.next.fs, back.next.onCopy, v.undone = v.old.fs.Clone(w.rand.Uint64()), true, true
+			w.moves = append(w.moves, back)
+			w.count("move: back onto old data", 1)
+			back.begin()
+		}
+	}
+	if !w.healed {
+		w.self.after(100*ms, w.moveBack)
+	}
 }
 
 func (w *World) newMove(old *machine, issued uint64) *move {

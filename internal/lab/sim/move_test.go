@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"io"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -24,6 +26,24 @@ func TestMovesUnderRandomFaults(t *testing.T) {
 		if sum.Paths[path] == 0 {
 			t.Errorf("no seed reached %q", path)
 		}
+	}
+}
+
+func TestMovesBackOntoOldDataUnderRandomFaults(t *testing.T) {
+	slow.Skip(t)
+	t.Parallel()
+	sum := Sweep(func(seed uint64, trace io.Writer) Result {
+		with, r := featuresOf(seed), rand.New(rand.NewPCG(seed, 1))
+		with.moved = true
+		w := newWorld(r, drawPlan(r), trace)
+		w.self.after(100*ms, w.moveBack)
+		return w.play(seed, with)
+	}, 1, 100, 1)
+	for _, f := range sum.Failures {
+		t.Errorf("seed %d: %v", f.Seed, f.Err)
+	}
+	if sum.Paths["move: back onto old data"] == 0 {
+		t.Error("no replica moved back")
 	}
 }
 

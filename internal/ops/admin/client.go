@@ -36,7 +36,7 @@ type Client struct {
 	owners          *wire.Map // as the cluster's file had it
 	replicas, edges nodes
 	seats           *seats
-	// moves counts the moves that the replicas have told of, and that the cluster's file lacked.
+	// moves counts the moves and the ends of seats that the replicas have told of, and that the cluster's folder lacked.
 	moves atomic.Uint64
 }
 
@@ -89,6 +89,12 @@ func (c *Client) ReplicaStatus(ctx context.Context, index int) (Status, error) {
 	}
 	if listed := len(c.replicas.homes); err == nil && status.Status == Normal && status.Standings != nil && len(status.Standings) != listed {
 		return Status{}, fmt.Errorf("%s lists %d replicas, and the cluster has %d", config.ClusterFile, listed, len(status.Standings))
+	}
+	if err := c.seats.checkRevoked(status.SpareName); err != nil { // its connection may be older than that news
+		return Status{}, err
+	}
+	if c.seats.learnRevoked(status.ShutOut) {
+		c.moves.Add(1)
 	}
 	c.learnMoves(status.Moves)
 	if status.IsPrimary && status.Status == Normal {

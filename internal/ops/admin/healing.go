@@ -21,6 +21,8 @@ type SpareCall struct {
 	Spare string `json:"spare"` // another may have had its address before
 	healing.Call
 	Replica *config.SeatOffer `json:"replica,omitempty"` // with an offer
+	// ShutOut is how a spare without a log learns whose calls to refuse.
+	ShutOut config.ShutOut `json:"shut_out,omitempty"`
 }
 
 // Healing returns what the directory says of a cluster's spares.
@@ -65,10 +67,28 @@ func (gs Groups) Merged(ctx context.Context) (known Known, _ error) {
 
 // Spread has every group log some facts. It fails only if none does: missed names the others, which get them once they are back.
 func (gs Groups) Spread(ctx context.Context, facts ...directory.Fact) (missed, err error) {
+	return gs.spread(ctx, func(ctx context.Context, c *Client) error {
+		_, err := c.Adopt(ctx, facts)
+		return err
+	})
+}
+
+// RevokeSpare is Spread for the revocation of a spare's name.
+func (gs Groups) RevokeSpare(ctx context.Context, r Revocation) (missed, err error) {
+	return gs.spread(ctx, func(ctx context.Context, c *Client) error {
+		changed, err := c.Commit(ctx, Change{Revoke: []Revocation{r}})
+		if err != nil {
+			return err
+		}
+		return c.AwaitRevocationsSaved(ctx, changed.Commit)
+	})
+}
+
+func (gs Groups) spread(ctx context.Context, change func(context.Context, *Client) error) (missed, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	logged, err := AskGroups(gs, func(c *Client) (bool, error) {
-		_, err := c.Adopt(ctx, facts)
+		err := change(ctx, c)
 		if err == nil {
 			time.AfterFunc(DefaultTimeout, cancel)
 		}

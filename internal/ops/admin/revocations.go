@@ -52,7 +52,12 @@ func (c *Client) Revoked(ctx context.Context, o Overview, names []string) (all R
 
 // Supersede revokes every earlier certificate with this one's name.
 func (c *Client) Supersede(ctx context.Context, current *pki.Credential) error {
-	changed, err := c.Commit(ctx, Change{Revoke: []Revocation{{Name: current.Name, IssuedBefore: current.Issued}}})
+	return c.SupersedeSince(ctx, current, 0)
+}
+
+// SupersedeSince is Supersede for a replica's name. It fails with ErrInvalid if another machine has taken over as that replica after a commit number.
+func (c *Client) SupersedeSince(ctx context.Context, current *pki.Credential, surveyed uint64) error {
+	changed, err := c.Commit(ctx, Change{Revoke: []Revocation{{Name: current.Name, IssuedBefore: current.Issued}}, Since: surveyed})
 	if err != nil {
 		return err
 	}

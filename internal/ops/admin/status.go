@@ -104,6 +104,9 @@ type Status struct {
 	// Register is how much of the authority's register the cluster has been told of. See [Followers].
 	Register registry.RegisterMark `json:"register,omitzero"`
 
+	// ShutOut has the revocations of its group's replicas, and of spares.
+	ShutOut config.ShutOut `json:"shut_out,omitempty"`
+
 	// OnCopy says that its data folder is a copy, which a cold start counts as damaged until an operator confirms it.
 	OnCopy bool `json:"on_copy,omitempty"`
 	// PutBack is the proof of old disks that has stopped it.
@@ -136,8 +139,9 @@ type Status struct {
 
 	// CertificateIssued is in Unix nanoseconds. A [Client] takes it from the connection.
 	CertificateIssued uint64 `json:"-"`
-	// Spare is the peer address in its certificate, if that is a spare's. It is from the connection too.
-	Spare string `json:"-"`
+	// Spare and SpareName are the peer address and the name in its certificate, if that is a spare's. They are from the connection too.
+	Spare     string `json:"-"`
+	SpareName string `json:"-"`
 }
 
 // A Copy is a process that has a replica's certificate, and is not the one at its address.

@@ -109,7 +109,7 @@ func askAt[T any](ctx context.Context, n nodes, address string, timeout time.Dur
 	if status, ok := any(&value).(*Status); ok {
 		peer, _ := pki.PeerIdentity(*response.TLS) // the handshake has read it
 		if status.CertificateIssued = peer.Issued; peer.Spare != nil {
-			status.Spare = peer.Spare.Peer
+			status.Spare, status.SpareName = peer.Spare.Peer, peer.Spare.Name
 		}
 	}
 	return value, err

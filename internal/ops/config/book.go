@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 // A Residence is where a replica has been since it last moved. The zero Residence
@@ -21,6 +22,13 @@ type Residence struct {
 	Peer  string `json:"peer,omitempty"`
 	Link  string `json:"link,omitempty"`
 	Admin string `json:"admin,omitempty"`
+	// Holder is the name in the certificate that it runs on: a spare's, or its own. Version 0.7.0 neither tells nor keeps that.
+	Holder string `json:"holder,omitempty"`
+}
+
+// Admits reports whether a spare's claim is to this very residence. The caller has checked the address.
+func (at Residence) Admits(claim pki.Identity) bool {
+	return at.Since == claim.Issued && (at.Holder == "" || at.Holder == claim.Holder())
 }
 
 // A Book tells a node where to dial one group's replicas. A replica that has moved tells
@@ -31,11 +39,17 @@ type Book struct {
 	configured, former []string // from node.toml
 	address            func(Residence) string
 
+	saving sync.Mutex // held while the file is written, which mu is not
+	saved  int        // the version that the file has
+	later  func()     // see SaveLater
+
 	mu      sync.Mutex
 	kept    keptBook
 	version int
 	// calledOff has the Since of each replica's residence, if that move was lost in a restore and then called off.
 	calledOff map[int]uint64
+	// supposed are other nodes' books that are not believed yet: see Suppose.
+	supposed [][]Residence
 }
 
 type keptBook struct {
@@ -50,7 +64,11 @@ type keptBook struct {
 // OpenBook returns the replica's book of its peers.
 func (r Replica) OpenBook() (*Book, error) {
 	b := &Book{file: filepath.Join(r.Dir, "moved.json"), configured: r.Peers, former: r.Former, address: func(at Residence) string { return at.Peer }}
-	return b, b.load(r.History(), r.Stay())
+	if err := b.load(r.History(), r.Stay()); err != nil || r.Made.History != r.History() || r.Made.Lineup != r.Credential.Lineup || len(r.Made.Moves) != b.Len() {
+		return b, err
+	}
+	b.take(r.Made.Moves, false)
+	return b, nil
 }
 
 // OpenParentsBook returns a new lineup's replica's book of those that it copies from.
@@ -93,7 +111,7 @@ func (b *Book) load(history ID, made uint64) error {
 			b.kept.Configured = kept.Configured
 		}
 		if !summed {
-			_ = WriteSummed(b.file, b.kept) // the next move tries again
+			b.saved = -1 // so that the next Save adds the checksum
 		}
 	}
 	return nil
@@ -139,12 +157,28 @@ func (b *Book) Review(index int, calledOff func(since uint64) bool) (changed boo
 func (b *Book) stands(index int) bool { return b.kept.Residences[index].Since > b.calledOff[index] }
 
 // Address returns where to dial a replica, after so many failures in a row. There is more than one
-// place to try only while node.toml tells of a move that the node has not heard of, or after one was set aside.
+// place to try only while node.toml tells of a move that the node has not heard of, after one was set aside, or while one is only supposed.
 func (b *Book) Address(index, failures int) string {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	places := b.places(index)
+	for _, at := range b.suppositions(index) {
+		if !slices.Contains(places, b.address(at)) {
+			places = append(places, b.address(at))
+		}
+	}
 	return places[failures%len(places)]
+}
+
+// Whereabouts returns where a replica is now, as far as the node knows. Unlike Address, it passes over the
+// destination of a move that node.toml tells of, and that has not happened or was called off.
+func (b *Book) Whereabouts(index int) string {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if index < len(b.former) && b.former[index] != "" && (!b.stands(index) || b.address(b.kept.Residences[index]) == b.former[index]) {
+		return b.former[index]
+	}
+	return b.places(index)[0]
 }
 
 // places lists where a replica may be. The caller holds b.mu.
@@ -181,32 +215,99 @@ func (b *Book) Encode() (text []byte, version int) {
 // Learn takes what is newer in another node's book, and returns the replicas that have moved.
 // They have even if it also returns an error, which is then that of saving the book.
 func (b *Book) Learn(text []byte) (moved []int, err error) {
-	var theirs []Residence
+	theirs, err := b.decode(text)
+	if err != nil {
+		return nil, err
+	}
+	return b.merge(theirs, false)
+}
+
+func (b *Book) decode(text []byte) (theirs []Residence, _ error) {
 	if err := json.Unmarshal(text, &theirs); err != nil || len(theirs) != b.Len() {
 		return nil, errors.Join(errors.New("the list of replicas' addresses is malformed"), err)
 	}
-	return b.merge(theirs)
+	return theirs, nil
 }
 
-// Settle records a replica's own move.
+// Suppose replaces the books whose senders may yet prove to be revoked. Their addresses are tried
+// beside the known ones. They shut no machine out, and are neither saved nor passed on.
+func (b *Book) Suppose(texts [][]byte) {
+	var supposed [][]Residence
+	for _, text := range texts {
+		if theirs, err := b.decode(text); err == nil {
+			supposed = append(supposed, theirs)
+		}
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.supposed = supposed
+}
+
+// suppositions lists what would be news of a replica in the supposed books. The caller holds b.mu.
+func (b *Book) suppositions(index int) (news []Residence) {
+	for _, theirs := range b.supposed {
+		if at := theirs[index]; at.Since > b.kept.Residences[index].Since && at.isDialable() {
+			news = append(news, at)
+		}
+	}
+	return news
+}
+
+func (at Residence) isDialable() bool { return checkDial("address", []string{at.Peer, at.Link}) == nil }
+
+// Settle records a move that the node knows of at first hand: its own, or one in its log.
 func (b *Book) Settle(index int, at Residence) error {
 	own := make([]Residence, b.Len())
 	own[index] = at
-	_, err := b.merge(own)
+	_, err := b.merge(own, true)
 	return err
 }
 
-func (b *Book) merge(theirs []Residence) (moved []int, err error) {
+func (b *Book) merge(theirs []Residence, firstHand bool) (moved []int, err error) {
+	moved, changed := b.take(theirs, firstHand)
+	if changed && b.later != nil {
+		b.later()
+	} else if changed {
+		err = b.Save()
+	}
+	return moved, err
+}
+
+func (b *Book) take(theirs []Residence, firstHand bool) (moved []int, changed bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for i, at := range theirs {
-		if at.Since > b.kept.Residences[i].Since && checkDial("address", []string{at.Peer, at.Link}) == nil {
-			b.kept.Residences[i], b.kept.Configured[i], moved = at, b.configured[i], append(moved, i)
+		switch known := &b.kept.Residences[i]; {
+		case at.Since == 0 || !at.isDialable():
+		case at.Since > known.Since:
+			*known, b.kept.Configured[i], moved, changed = at, b.configured[i], append(moved, i), true
+		case at.Since == known.Since && at.Holder != "" && at.Holder != known.Holder && (known.Holder == "" || firstHand):
+			known.Holder, changed = at.Holder, true
 		}
 	}
-	if len(moved) == 0 {
-		return nil, nil
+	if changed {
+		b.version++
 	}
-	b.version++
-	return moved, WriteSummed(b.file, b.kept)
+	return moved, changed
+}
+
+// SaveLater, if it is called before any other use, has each change call due in place of Save.
+func (b *Book) SaveLater(due func()) { b.later = due }
+
+// Save writes the file if that lacks a change. Only another call of Save waits for it.
+func (b *Book) Save() error {
+	b.saving.Lock()
+	defer b.saving.Unlock()
+	b.mu.Lock()
+	kept, version := b.kept, b.version
+	kept.Residences, kept.Configured = slices.Clone(kept.Residences), slices.Clone(kept.Configured)
+	b.mu.Unlock()
+	if version == b.saved {
+		return nil
+	}
+	err := WriteSummed(b.file, kept)
+	if err == nil {
+		b.saved = version
+	}
+	return err
 }

@@ -26,7 +26,11 @@ func (r Replica) Residence() Residence {
 	if r.Moved == nil {
 		return Residence{}
 	}
-	return Residence{Since: r.Moved.Since, Peer: r.Peers[r.Index], Link: r.Moved.Link, Admin: r.Moved.Admin}
+	at := Residence{Since: r.Moved.Since, Peer: r.Peers[r.Index], Link: r.Moved.Link, Admin: r.Moved.Admin}
+	if r.Credential != nil {
+		at.Holder = r.Credential.Holder()
+	}
+	return at
 }
 
 // After returns a replica's addresses once it has moved.
@@ -74,9 +78,9 @@ func (c Cluster) ForgetReturn(place int) Cluster {
 // CheckArrival is layout.CheckMachine and layout.CheckSite for a primary, when a replica is about to take over at a peer address.
 // It goes by where the others are now, which a command cannot know while another operator's move is under way. sites is by host.
 func (b *Book) CheckArrival(index int, address string, sites map[string]string) error {
-	host, former, beside := Host(address), Host(b.Address(index, 0)), 0
+	host, former, beside := Host(address), Host(b.Whereabouts(index)), 0
 	for other := range b.Len() {
-		there := Host(b.Address(other, 0))
+		there := Host(b.Whereabouts(other))
 		switch {
 		case other == index:
 		case SameMachine(there, host) && b.Residence(other).Since > 0:

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 
 	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // Operators copy a new folder over whatever a host has. So a node may find files that another cluster, another history
@@ -26,6 +27,24 @@ type Made struct {
 	At      uint64 `json:"at"` // in Unix nanoseconds
 	// Standby says that the folder was made with a StandbyFile. Save sets it.
 	Standby bool `json:"standby,omitempty"`
+
+	// The rest is what the group's other replicas knew when a replacement was made. It must not believe
+	// a revoked machine that reaches it before they do.
+	ShutOut ShutOut     `json:"shut_out,omitempty"`
+	History ID          `json:"history,omitzero"`
+	Lineup  int         `json:"lineup,omitempty"`
+	Moves   []Residence `json:"moves,omitempty"`
+}
+
+// ShutOut has the time of the revocation of some replicas' and spares' names.
+type ShutOut map[string]uint64
+
+// Revocations lists them.
+func (s ShutOut) Revocations() (list []wire.Revocation) {
+	for name, before := range s {
+		list = append(list, wire.Revocation{Key: wire.KeyOf(name), IssuedBefore: before})
+	}
+	return list
 }
 
 // Save writes MadeFile in a node's folder, once that has its other files.
@@ -60,6 +79,9 @@ func (r Replica) Folder() Folder { return Folder{r.Dir, r.Cluster, r.Made.At} }
 
 // Folder returns the edge's.
 func (e Edge) Folder() Folder { return Folder{e.Dir, e.Cluster, e.Made.At} }
+
+// Folder returns the spare's. No two spares have folders of one name.
+func (s Spare) Folder() Folder { return Folder{Dir: s.Dir, Cluster: s.Cluster} }
 
 // Stay dates the replica's stay on its host. Each move, replacement and rebuild begins a later one.
 func (r Replica) Stay() uint64 { return max(r.Made.At, r.Residence().Since) }

@@ -57,6 +57,9 @@ func TestABookWithoutAChecksumIsReadAndGetsOne(t *testing.T) {
 		t.Fatal(err)
 	}
 	book := openBook(t, r)
+	if err := book.Save(); err != nil {
+		t.Fatal(err)
+	}
 	if summed, err := ReadSummed(file, &kept); book.Address(1, 0) != at.Peer || !summed {
 		t.Errorf("it dials %s, and the file has a checksum: %t, %v", book.Address(1, 0), summed, err)
 	}

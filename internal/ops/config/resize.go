@@ -28,10 +28,14 @@ func (f *Forked) validate() error {
 
 // FreeAddresses returns, for each host, the first ports that no replica or spare of this folder has there, in any lineup.
 func (c Cluster) FreeAddresses(hosts []string) (free []ReplicaAddresses) {
+	earlier, _ := c.EarlierPeers().Read() // without it, a retired replica's ports may be used again
 	for _, host := range hosts {
 		used := slices.Concat(c.Replicas, c.OtherReplicas(), c.Spares, free)
 		for _, former := range c.Former {
 			used = append(used, former)
+		}
+		for _, peer := range earlier {
+			used = append(used, ReplicaAddresses{Peer: peer})
 		}
 		next := replicaAt(host, c.BasePort(), 0)
 		taken := func(r ReplicaAddresses) bool {
@@ -44,6 +48,9 @@ func (c Cluster) FreeAddresses(hosts []string) (free []ReplicaAddresses) {
 	}
 	return free
 }
+
+// EarlierPeers has the peer addresses of the replicas that resizes have replaced. A retired replica holds its ports whenever its machine starts it.
+func (c Cluster) EarlierPeers() Notes { return Notes(filepath.Join(c.Dir, "earlier-peers.txt")) }
 
 // OtherReplicas lists those of every group's other lineup, which may be running.
 func (c Cluster) OtherReplicas() (others []ReplicaAddresses) {

@@ -104,7 +104,7 @@ func (r Replica) OfferSeat(index, source int, since uint64, book *Book) SeatOffe
 	g := r.Group()
 	o := SeatOffer{Seat{g.Index, g.Count, g.ID, r.Credential.Lineup, uint8(source)}, index, since, nil, r.DiskBudget, r.FailureTimeout, r.Limits}
 	for peer := range book.Len() {
-		o.Peers = append(o.Peers, book.Address(peer, 0))
+		o.Peers = append(o.Peers, book.Whereabouts(peer))
 	}
 	return o
 }
@@ -168,7 +168,7 @@ func (s Spare) rename(from, to string) error {
 	return vfs.OS(s.Dir).SyncDir()
 }
 
-// CheckSeat refuses a spare's claim to be a replica, unless the book has that replica at the spare's certified address. It passes any other identity.
+// CheckSeat refuses a spare's claim to be a replica, unless the book has that replica at the spare's certified address, under the spare's name. It passes any other identity.
 // A book has that from a replica that has applied the seat's entry, or from an operator's node.toml, and never from the spare itself.
 func (b *Book) CheckSeat(index int, id pki.Identity) error {
 	if id.Spare == nil {
@@ -177,7 +177,8 @@ func (b *Book) CheckSeat(index int, id pki.Identity) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	address, at := b.address(Residence{Peer: id.Spare.Peer, Link: id.Spare.Link}), b.kept.Residences[index]
-	if b.address(at) == address && at.Since == id.Issued || b.address(at) != address && slices.Contains(b.places(index), address) {
+	admits := func(at Residence) bool { return b.address(at) == address && at.Admits(id) }
+	if admits(at) || slices.ContainsFunc(b.suppositions(index), admits) || b.address(at) != address && slices.Contains(b.places(index), address) {
 		return nil
 	}
 	return fmt.Errorf("%s is not known to have the seat of replica %d", id.Spare.Name, index)

@@ -31,3 +31,41 @@ func TestABookBelievesASeatOnlyWhereItHasTheReplica(t *testing.T) {
 	settle(2, "s2", 7)
 	expect(2, "s1", 8, false)
 }
+
+func TestABookBelievesASeatOnlyOfTheHolderThatItNames(t *testing.T) {
+	r := Replica{Dir: t.TempDir(), Credential: new(pki.Credential), Peers: []string{"r0:1", "r1:1", "r2:1"}}
+	book := openBook(t, r)
+	believes := func(name string, since uint64) bool {
+		return book.CheckSeat(1, pki.Identity{Issued: since, Spare: &pki.Spare{Name: name, Peer: "s:1"}}) == nil
+	}
+	learn := func(text string) {
+		if _, err := book.Learn([]byte(`[{},{"peer":"s:1","link":"s:2",` + text + `},{}]`)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if learn(`"since":5`); !believes("spare-a", 5) {
+		t.Error("it refuses a seat that version 0.7.0 has told of")
+	}
+	learn(`"since":5,"holder":"spare-a"`)
+	learn(`"since":5,"holder":"spare-b"`)
+	if book = openBook(t, r); !believes("spare-a", 5) || believes("spare-b", 5) {
+		t.Errorf("it goes by the address, and has %+v", book.Residence(1))
+	}
+	if learn(`"since":6,"holder":"replica-1"`); believes("spare-a", 6) {
+		t.Error("a spare passes for the replacement at its address")
+	}
+}
+
+func TestASpareIsToldWhereAReplicaIsAndNotWhereItWasToMove(t *testing.T) {
+	r := Replica{Dir: t.TempDir(), Credential: new(pki.Credential), Peers: []string{"r0:1", "r1:1", "planned:1"}, Former: []string{"", "", "r2:1"}}
+	book := openBook(t, r)
+	if peers := r.OfferSeat(0, 1, 1, book).Peers; peers[2] != "r2:1" {
+		t.Errorf("before the move it is told of %v", peers)
+	}
+	if err := book.Settle(2, Residence{Since: 1, Peer: "planned:1", Link: "planned:2"}); err != nil {
+		t.Fatal(err)
+	}
+	if peers := r.OfferSeat(0, 1, 1, book).Peers; peers[2] != "planned:1" {
+		t.Errorf("after the move it is told of %v", peers)
+	}
+}

@@ -187,6 +187,20 @@ func TestANewReplicaDoesNotGetASparesPorts(t *testing.T) {
 	}
 }
 
+func TestNoResizeGetsThePortsOfAnEarlierLineup(t *testing.T) {
+	c, taken := made(t), map[string]bool{}
+	for number := 1; number <= 4; number++ {
+		for _, r := range c.Replicas {
+			if taken[r.Peer] {
+				t.Fatalf("lineup %d has %s, which a retired replica holds", number-1, r.Peer)
+			}
+			taken[r.Peer] = true
+		}
+		next := config.Lineup{Number: number, Since: uint64(number), Replicas: c.FreeAddresses(c.Lineup(0).Hosts())}
+		c = must(PlanLineup(c, 0, next, config.DefaultCopyRate, Running{}))
+	}
+}
+
 func TestAReplicasCertificatesFollowARebuildThatIsDatedAhead(t *testing.T) {
 	c := made(t)
 	seat := uint64(time.Now().Add(30 * time.Second).UnixNano())

@@ -32,6 +32,9 @@ func PlanLineup(c config.Cluster, group int, l config.Lineup, rate config.Size, 
 	if err := makeForkedFolders(c, group, next, group, forkOf(c, group, l, rate), running); err != nil {
 		return c, err
 	}
+	if err := c.EarlierPeers().Add(c.PeerAddresses(group)...); err != nil {
+		return c, err
+	}
 	return next, SaveGroups(next)
 }
 

@@ -98,6 +98,23 @@ func remakeReplica(c *config.Cluster, index int, host string, copyRate config.Si
 	return credential, nil
 }
 
+// BriefReplacement puts in a replacement's folder what its peers know of revoked nodes and of each other's places.
+func BriefReplacement(c config.Cluster, place int, shutOut config.ShutOut, moves []config.Residence) error {
+	made, err := config.ReadMade(c.ReplicaDir(place), c.ID)
+	if err != nil {
+		return err
+	}
+	group, _ := c.Seat(place)
+	made.ShutOut, made.Moves, made.History, made.Lineup = shutOut, moves, c.History(group.Index), c.Lineup(group.Index).Number
+	return made.Save(c.ReplicaDir(place))
+}
+
+// AbandonReplacement puts the folder's addresses back to those of c, and deletes the certificate that ReplaceReplica made.
+// A machine that ran with it would shut out the one that serves.
+func AbandonReplacement(c config.Cluster, place int) error {
+	return errors.Join(os.Remove(c.CredentialPath(c.ReplicaName(place))), SaveGroups(c))
+}
+
 // noteMove records that a replica has been at its addresses since a certificate was issued, and returns that for its node.toml.
 func noteMove(c *config.Cluster, place int, with *pki.Credential, copyRate config.Size) *config.Moved {
 	c.MovedAt = maps.Collect(maps.All(c.MovedAt))

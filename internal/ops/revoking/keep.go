@@ -134,6 +134,8 @@ func (r Revoker) loadKept(revocations []admin.Revocation, paths []string) ([][]r
 					return fmt.Errorf("%s belongs to another cluster", file)
 				case c.Name != each.Name:
 					return fmt.Errorf("%s is the credential of %q, not of %q", file, c.Name, each.Name)
+				case c.Role == pki.RoleReplica && c.Group.Index < len(r.Groups) && c.Lineup < r.Groups[c.Group.Index].Lineup:
+					return fmt.Errorf("nothing was revoked, and nothing need be: %s is from before a resize, which has shut out all the old replicas", file)
 				case registry.GrantOf(c).Expired():
 					return fmt.Errorf("%s has expired, so keeping it would keep nothing", file)
 				case slices.ContainsFunc(kept[i], func(g registry.Grant) bool { return g.Role == c.Role }):

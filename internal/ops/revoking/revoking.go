@@ -41,7 +41,7 @@ func (r Revoker) Revoke(ctx context.Context, list []admin.Revocation) (commit ui
 	_ = registry.Of(r.Cluster).RecordRevocations(registry.RevocationApplied, recordsOf(list[:everywhere]))
 	switch {
 	case refused:
-		_ = registry.Of(r.Cluster).RecordRevocations(registry.RevocationRefused, recordsOf(list[somewhere:]))
+		r.Strike(list[somewhere:]...)
 	case everywhere == len(list):
 	case somewhere == len(list):
 		err = fmt.Errorf("%w. It is in force in the other groups, which pass it on. Until you run \"harrowgate credential revoke --again\" it is listed as pending", err)
@@ -56,6 +56,11 @@ func (r Revoker) Record(list ...admin.Revocation) {
 	if err := registry.Of(r.Cluster).RecordRevocations(registry.RevocationAsked, recordsOf(list)); err != nil {
 		r.Warn(fmt.Errorf("the folder cannot record this revocation, so repeat it after any restore or salvage: %w", err))
 	}
+}
+
+// Strike notes in the folder that the cluster has refused revocations. If that fails they stay pending, which is safe.
+func (r Revoker) Strike(list ...admin.Revocation) {
+	_ = registry.Of(r.Cluster).RecordRevocations(registry.RevocationRefused, recordsOf(list))
 }
 
 func recordsOf(list []admin.Revocation) []registry.Revocation {

@@ -17,6 +17,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/healing"
 )
 
 // nodeTimeout is how long a node has to take its certificate.
@@ -77,10 +78,10 @@ func (r *Rotator) spread(ctx context.Context, a *pki.Authority) error {
 	decided := a.Rotation().Stage != pki.Introducing
 	for i, n := range nodes {
 		if decided {
-			giving.Go(func() { errs[i] = give(ctx, a, r.clientOf(n, operator)) })
+			giving.Go(func() { errs[i] = r.give(ctx, a, n, operator) })
 			continue
 		}
-		errs[i] = give(ctx, a, r.clientOf(n, operator))
+		errs[i] = r.give(ctx, a, n, operator)
 		if decided = hasAnswered(errs[i]); decided && errs[i] != nil {
 			return fmt.Errorf("%s has not taken its certificate: %w", n.name, errs[i])
 		}
@@ -114,11 +115,35 @@ var errSilent = errors.New("it does not answer")
 
 func hasAnswered(err error) bool { return !errors.Is(err, errSilent) }
 
-func give(ctx context.Context, a *pki.Authority, n admin.Node) error {
+// checkHolder refuses a spare's certificate that answers at a node's address, unless the directory has that spare there.
+func (r *Rotator) checkHolder(to node, cert *x509.Certificate) error {
+	id, err := pki.IdentityOf(cert)
+	if err != nil || id.Spare == nil {
+		return err
+	}
+	isSeated := func(s healing.Spare) bool {
+		name := r.Cluster.ReplicaName(to.place)
+		return s.Name == id.Name && s.Seated != nil && s.Seated.Replica == name && s.Seated.Since >= r.Cluster.MovedAt[name]
+	}
+	if id.Name == to.name || to.role == pki.RoleReplica && (len(r.Spares) == 0 || slices.ContainsFunc(r.Spares, isSeated)) {
+		return nil
+	}
+	return fmt.Errorf("%s answers at its address, and must be stopped", id.Name)
+}
+
+func (r *Rotator) give(ctx context.Context, a *pki.Authority, to node, operator *pki.Credential) error {
+	return give(ctx, a, r.clientOf(to, operator), func(cert *x509.Certificate) error { return r.checkHolder(to, cert) })
+}
+
+// give renews the certificate that a node shows, if check is nil or accepts that.
+func give(ctx context.Context, a *pki.Authority, n admin.Node, check func(*x509.Certificate) error) error {
 	defer n.Close()
 	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
 	defer cancel()
 	cert, err := n.Certificate(ctx)
+	if err == nil && check != nil {
+		err = check(cert)
+	}
 	if _, unknown := errors.AsType[*tls.CertificateVerificationError](err); unknown {
 		return fmt.Errorf("%w; if the authority has been replaced, use a newer copy of authority/", err)
 	} else if err != nil {

@@ -33,7 +33,7 @@ func AnnounceRevokedEdges(ctx context.Context, cluster config.Cluster, revoked .
 		giving.Go(func() {
 			err := renewFile(a, cluster.CredentialPath(cluster.EdgeName(i)))
 			if err == nil {
-				err = give(ctx, a, admin.NewNode(operator, pki.RoleEdge, address))
+				err = give(ctx, a, admin.NewNode(operator, pki.RoleEdge, address), nil)
 			}
 			if err != nil && !errors.Is(err, pki.ErrRevokedEdge) {
 				errs[i] = fmt.Errorf("%s: %w", cluster.EdgeName(i), err)

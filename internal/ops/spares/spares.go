@@ -19,14 +19,13 @@ import (
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/ops/layout"
+	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/blocklist"
 	"corvale.example/harrowgate/internal/replica/directory"
 	"corvale.example/harrowgate/internal/replica/healing"
 )
-
-// Prefix begins the name of every spare, and of its folder. The rest is random, so operators need not agree on it.
-const Prefix = "spare-"
 
 // A Pool is a cluster's spares, as its groups' primaries knew them when it was opened.
 type Pool struct {
@@ -90,10 +89,10 @@ func (p *Pool) Enrol(ctx context.Context, w Wish) (made []config.Spare, _ error)
 	places, err := p.place(w)
 	for _, at := range places {
 		at.Metrics = w.Running.MetricsLike(at.Metrics)
-		name := Prefix + strings.ToLower(rand.Text()[:6])
+		name := pki.SparePrefix + strings.ToLower(rand.Text()[:6])
 		spare, failure := config.CreateSpare(filepath.Join(p.cluster.Dir, name), authority, at, p.cluster.ListenHost, w.DiskBudget)
 		if err = errors.Join(err, failure); failure == nil {
-			made = append(made, spare)
+			made, err = append(made, spare), errors.Join(err, p.warnOfRemoved(spare))
 			facts = append(facts, healing.Spare{Name: name, Cluster: p.cluster.ID.String(), Host: strings.ToLower(w.Host), Peer: at.Peer, Link: at.Link, Admin: at.Admin}.Fact())
 		}
 	}
@@ -114,6 +113,21 @@ func (p *Pool) Enrol(ctx context.Context, w Wish) (made []config.Spare, _ error)
 		p.warn(err)
 	}
 	return made, nil
+}
+
+// warnOfRemoved has a new spare refuse the calls of removed ones from its first moment. Primaries tell it of the rest.
+func (p *Pool) warnOfRemoved(spare config.Spare) error {
+	removed := config.ShutOut{}
+	for _, s := range p.Spares {
+		if s.Removed {
+			removed[s.Name] = uint64(p.Date.UnixNano())
+		}
+	}
+	list, _, err := blocklist.Open(spare.Folder())
+	if err != nil || len(list.Add(removed.Revocations())) == 0 {
+		return err
+	}
+	return list.Save()
 }
 
 // checkFormat goes by the first group that answers. One that has yet to switch heals nothing until it has.
@@ -182,8 +196,8 @@ func (p *Pool) place(w Wish) ([]config.ReplicaAddresses, error) {
 	return c.FreeAddresses(slices.Repeat([]string{w.Host}, w.Count)), nil
 }
 
-// Remove keeps a spare from getting a seat, and calls off one that it is copying for.
-func (p *Pool) Remove(ctx context.Context, name string) error {
+// Remove revokes a spare, keeps it from getting a seat, and calls off one that it is copying for. It first shows the revocation to record.
+func (p *Pool) Remove(ctx context.Context, name string, record func(...admin.Revocation)) error {
 	switch spare := p.Spare(name); {
 	case spare.Name == "":
 		return fmt.Errorf("the cluster has no spare %q; \"harrowgate heal\" lists them", name)
@@ -191,7 +205,13 @@ func (p *Pool) Remove(ctx context.Context, name string) error {
 		return fmt.Errorf("%s has become %s, and is no spare any more; see \"harrowgate move\" and \"harrowgate replace\"", name, spare.Seated.Replica)
 	default:
 		spare.Removed = true
-		return p.log(ctx, spare.Fact())
+		revocation := admin.Revocation{Name: name, IssuedBefore: uint64(p.Date.UnixNano())}
+		if err := p.log(ctx, spare.Fact()); err != nil {
+			return err
+		}
+		record(revocation)
+		_, err := p.groups.RevokeSpare(ctx, revocation) // a group that misses it revokes the spare when it hears of the removal
+		return err
 	}
 }
 

@@ -81,7 +81,11 @@ func (id Identity) IsRevoked(before uint64) bool {
 }
 
 // IsRevokedIn is IsRevoked for all that can revoke the certificate. timeOf returns the time of a name's revocation, or 0.
+// A spare chooses the date of its own claim, and its name is never used again. So any revocation of that name counts.
 func (id Identity) IsRevokedIn(timeOf func(name string) uint64) bool {
+	if id.Spare != nil && timeOf(id.Spare.Name) > 0 {
+		return true
+	}
 	before := timeOf(id.Name)
 	return id.IsRevoked(before) || wire.IsRevokedAsOld(id.Name, id.Issued, id.Precedents, before, timeOf)
 }

@@ -16,13 +16,24 @@ import (
 // A spare's certificate opens no link by itself. Once a group's log has given the spare a replica's seat, the spare
 // presents a second, self-signed certificate that says which. PeerIdentity then returns that replica's identity.
 //
-// That claim proves nothing. The authority has signed only the spare's addresses, so a node believes
-// the claim only if its own book has the replica at those addresses: see config.Book.CheckSeat.
+// That claim proves nothing. The authority has signed only the spare's name and addresses, so a node believes
+// the claim only if its own book has the replica there, held by that name: see config.Book.CheckSeat.
+
+// SparePrefix begins the name of every spare, and of its folder. The rest is random, so operators need not agree on it.
+const SparePrefix = "spare-"
 
 // A Spare is what the authority has certified of one.
 type Spare struct {
 	Name       string
 	Peer, Link string // where replicas and edges dial it
+}
+
+// Holder returns the name that the authority has certified, whichever replica's seat a spare claims.
+func (id Identity) Holder() string {
+	if id.Spare != nil {
+		return id.Spare.Name
+	}
+	return id.Name
 }
 
 // A Seat is the part of a replica's identity that a spare claims.

@@ -44,6 +44,8 @@ type Config struct {
 	Period           time.Duration // DefaultPeriod if it is 0
 	// SameMachine reports whether two replicas of a group must not be on these hosts.
 	SameMachine func(a, b string) bool
+	// IsRevoked, if it is set, reports whether a spare's name is revoked. A free one then counts as removed.
+	IsRevoked func(spare string) bool
 }
 
 // A Healer runs beside each replica, and acts while that is the primary. Its methods are called one at a time.
@@ -105,6 +107,11 @@ func New(config Config, log Log) *Healer {
 func (h *Healer) Facts() *Facts {
 	if d := h.log.Directory(); d.Sum() != h.factsSum {
 		h.facts, h.factsSum = Read(d.Facts(), h.config.Cluster), d.Sum()
+	}
+	for i, s := range h.facts.Spares {
+		if s.Available() && h.config.IsRevoked != nil && h.config.IsRevoked(s.Name) {
+			h.facts.Spares[i].Removed = true
+		}
 	}
 	return &h.facts
 }

@@ -9,7 +9,8 @@ type Status struct {
 	Pauses  []Pause       `json:"pauses,omitempty"` // those in force
 	Rebuild *Rebuild      `json:"rebuild,omitempty"`
 	Waits   []Wait        `json:"waits,omitempty"`
-	// Ended has each replica's latest seat, if that has taken over or was called off.
+	// Ended has each replica's latest seat, if that has taken over or was called off. It leaves out one that
+	// a move or a replacement has followed, since the replica may be back on the host that was lost.
 	Ended []Seat `json:"ended,omitempty"`
 }
 
@@ -80,7 +81,7 @@ func (h *Healer) Status() *Status {
 		}
 	}
 	for _, m := range v.Members {
-		if seat := h.Seat(m.Name); seat.Stage == Seated || seat.Stage == CalledOff {
+		if seat := h.Seat(m.Name); (seat.Stage == Seated || seat.Stage == CalledOff) && !m.hasLeft(seat.Key) && !m.Moving {
 			s.Ended = append(s.Ended, seat)
 		}
 	}

@@ -12,6 +12,26 @@ import (
 // A Follower may write only to a folder that holds nothing which its own lineup counts on. Read errors can hide
 // what shows that, and then only the replica may give the folder up, unless the old primary proves that there has been no fork.
 
+// disown makes a mere copy of a disk that was once the replica's. The group stopped counting on it when the replica left.
+// Its last entries may never have been committed, so they go. Until a source serves, the disk may be the best that is left, and is not changed.
+func (f *Follower) disown(source State) error {
+	if source.Applied < f.held.Head.Commit {
+		return f.leaveLaggingSource()
+	}
+	f.Leftover, f.held.Meta.Whole = false, false
+	if err := f.Disk.SaveMeta(f.held.Meta); err != nil {
+		return err
+	}
+	committed := f.held.Checkpoint
+	if op := f.held.Head.Commit; op > committed.Op {
+		if entries, err := f.Disk.Read(op, 1); err == nil { // or else it copies all that follows the checkpoint
+			committed = entries[0].Header
+		}
+	}
+	f.held.Head = committed
+	return f.Disk.Truncate(committed)
+}
+
 // MayBeACopy reports whether a folder may have yet to reach the fork that begins a lineup. Fork.IsOnlyACopy settles that.
 func MayBeACopy(disk vsr.Disk, found vsr.Recovered, own vsr.Lineup) bool {
 	metaIsRead := found.Meta.View != 0

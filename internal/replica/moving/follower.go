@@ -68,6 +68,8 @@ type Follower struct {
 	Home   int        // the source that it prefers
 	Roams  bool       // its group has lost replicas: it only begins at Home, and keeps to the sources that work
 	Rate   int64      // bytes a second
+	// Leftover says that the disk is from the replica's earlier stay on this machine: see disown.
+	Leftover bool
 	// QuietRate, if it is set, is the rate while the group takes no writes: see rateBeside.
 	QuietRate int64
 	Book      Book // of the sources
@@ -117,6 +119,9 @@ func (f *Follower) Copy(ctx context.Context, found vsr.Recovered) (vsr.Recovered
 	f.held = found
 	err := f.repeat(ctx, nil, func() (time.Duration, error) {
 		state, err := f.chooseSource(ctx)
+		if err == nil && f.Leftover {
+			err = f.disown(state)
+		}
 		if err == nil {
 			err = f.catchUp(ctx, state)
 		}

@@ -12,9 +12,6 @@
 package moving
 
 import (
-	"encoding/gob"
-	"io"
-
 	"corvale.example/harrowgate/internal/replica/archived"
 	"corvale.example/harrowgate/internal/replica/clock"
 	"corvale.example/harrowgate/internal/replica/lineup"
@@ -91,11 +88,3 @@ type State struct {
 	SplitOff             bool       // the asker's lineup has become another group
 	Since                uint64     // of the plan that has the number of the asker's lineup, or 0 if that is not known
 }
-
-// A line carries requests, and their answers in the same order.
-type line struct {
-	*gob.Encoder
-	*gob.Decoder
-}
-
-func newLine(conn io.ReadWriter) line { return line{gob.NewEncoder(conn), gob.NewDecoder(conn)} }

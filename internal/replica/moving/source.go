@@ -2,6 +2,7 @@ package moving
 
 import (
 	"context"
+	"encoding/gob"
 	"errors"
 	"fmt"
 	"io"
@@ -73,9 +74,9 @@ func (s *Source) Serve(ctx context.Context, conn io.ReadWriter, mover int) {
 			s.Replica.StepBack()
 		}
 	}()
-	for l := newLine(conn); ; {
-		var r request
-		if l.Decode(&r) != nil {
+	for in, out := newRequests(conn), gob.NewEncoder(conn); ; {
+		r, err := in.next()
+		if err != nil {
 			return
 		}
 		if r.Want == wantNext {
@@ -89,7 +90,7 @@ func (s *Source) Serve(ctx context.Context, conn io.ReadWriter, mover int) {
 			a.Refusal, steppedDown = err.Error(), steppedDown || errors.Is(err, errHandsOver)
 		}
 		a.ShutOut = s.Replica.IsShutOut(mover, r.Since)
-		if l.Encode(&a) != nil {
+		if out.Encode(&a) != nil {
 			return
 		}
 		next = r.following(&a)

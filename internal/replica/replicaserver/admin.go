@@ -233,6 +233,9 @@ func (b backend) check(change admin.Change) error {
 	if change.Command != nil && b.config.Group().Index != 0 {
 		return fmt.Errorf("%w: only group 0 records a folder's commands", admin.ErrInvalid)
 	}
+	if err := b.checkHolders(change); err != nil {
+		return err
+	}
 	now := b.node.Date()
 	for _, r := range change.Revoke {
 		if !change.Postdated && r.IssuedBefore > uint64(now.Add(broker.RevocationLead).UnixNano()) {

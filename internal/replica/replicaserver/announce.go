@@ -16,7 +16,7 @@ import (
 // announceEvery is the time between two tries to reach an edge that is down.
 const announceEvery = time.Second
 
-// announce has a replica at a new address tell each edge where its group is, once in each run in which it leads.
+// announce has a replica at a new address tell each edge where its group is, once in each run. A backup does so too, since the primary may be a spare, whose word edges refuse.
 // An edge that was down while all the replicas changed their machines has no other way to find the group.
 func (s *server) announce(ctx context.Context) {
 	listed := s.config.EdgesToTell()
@@ -48,7 +48,12 @@ func (s *server) primaryDirectory() (d admin.Directory) {
 
 // edgesInDirectory returns the binary addresses of the edges that any operator has added.
 func (s *server) edgesInDirectory() (addresses []string) {
-	for _, e := range s.primaryDirectory().Edges() {
+	var d admin.Directory
+	s.enter(func() {
+		known, _ := s.node.PrimaryDirectory()
+		d.Facts = known.Facts()
+	})
+	for _, e := range d.Edges() {
 		if e.Addresses != nil {
 			addresses = append(addresses, e.Addresses.Binary)
 		}
@@ -63,7 +68,7 @@ func (s *server) announceTo(ctx context.Context, address string) {
 	every(ctx, announceEvery, func() {
 		var own wire.Lineup
 		s.enter(func() {
-			if p := s.node.Lineups().Current; s.node.Status().IsPrimary && s.node.Format() >= wire.Format5 && p.Number == s.lineup() {
+			if p := s.node.Lineups().Current; s.node.Status().Serving && s.node.Format() >= wire.Format5 && p.Number == s.lineup() {
 				own = wire.Lineup{Number: uint16(p.Number), Size: uint8(s.book.Len()), Begun: true, Addresses: p.Addresses}
 			}
 		})

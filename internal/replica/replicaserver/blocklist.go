@@ -3,6 +3,7 @@ package replicaserver
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"io"
 	"slices"
 	"time"
@@ -47,7 +48,7 @@ func (s *server) saveBlocklist(ctx context.Context) {
 			s.healer.settleSeats() // first, so that no restart finds an old machine shut out and its successor unknown
 		}
 		r.list.Add(applied.Settled())
-		err := r.list.Save()
+		err := errors.Join(s.book.Save(), r.list.Save()) // the book only if its own save has failed
 		r.failure.note(err)
 		if err == nil {
 			r.saved.Store(uint64(taken))
@@ -140,7 +141,7 @@ func (s *server) learnRevocations(c *conn, r *route) error {
 	}
 	for {
 		_ = c.socket.SetReadDeadline(time.Now().Add(writeTimeout)) // if it fails, so does the read
-		body, err := readMessage(c)
+		body, err := readGreeting(c)
 		if err != nil || len(body) == 0 {
 			return err
 		}

@@ -51,6 +51,9 @@ func (s *server) dialAsFollower(ctx context.Context, address string, check func(
 	if err == nil && id.Spare != nil && id.Spare.Peer != address {
 		err = fmt.Errorf("%s answers there, and its address is %s", id.Spare.Name, id.Spare.Peer)
 	}
+	if err == nil && id.IsRevokedIn(s.revocations.list.RevokedBefore) {
+		err = errRevoked
+	}
 	if err == nil {
 		err = check(id)
 	}

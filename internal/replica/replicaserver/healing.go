@@ -39,6 +39,7 @@ func newHealer(s *server) *healer {
 	h, cfg := &healer{server: s, spares: map[string]admin.Node{}}, s.config
 	h.core = healing.New(healing.Config{
 		Cluster: cfg.Cluster.String(), History: cfg.History().String(), Group: cfg.Group().Index, Lineup: int(s.lineup()), SameMachine: config.SameMachine,
+		IsRevoked: func(spare string) bool { return s.revocations.timeOf(spare) > 0 },
 	}, healing.NodeLog{Node: s.node, Index: cfg.Index, Budget: int64(cfg.DiskBudget), Locate: h.locate, Decided: h.logDecision})
 	return h
 }
@@ -46,7 +47,7 @@ func newHealer(s *server) *healer {
 // locate is called with the node's lock held.
 func (h *healer) locate(index int) healing.Member {
 	s := h.server
-	m := healing.Member{Name: host{s}.name(index), Host: strings.ToLower(config.Host(s.book.Address(index, 0))), Arrived: s.book.Residence(index).Since, Unreached: math.MaxInt64}
+	m := healing.Member{Name: host{s}.name(index), Host: strings.ToLower(config.Host(s.book.Whereabouts(index))), Arrived: s.book.Residence(index).Since, Unreached: math.MaxInt64}
 	if at := h.stranded[index].Load(); at != 0 {
 		m.Unreached = s.Now() - time.Duration(at)
 	}
@@ -94,6 +95,7 @@ func (h *healer) keepClients(status *healing.Status) {
 
 func (h *healer) call(ctx context.Context, d healing.Dispatch) {
 	s, request := h.server, admin.SpareCall{Spare: d.To.Name, Call: d.Call}
+	request.ShutOut = s.shutOut()
 	if seat := d.Call.Offer; seat != nil {
 		request.Replica = new(s.config.OfferSeat(seat.Index, d.Source, seat.Since, s.book))
 	}
@@ -134,11 +136,14 @@ func (h *healer) settleSeats() {
 			name := host{s}.name(index)
 			if seat, settled := h.core.Settled(name, s.node.Revocations().RevokedBefore(wire.KeyOf(name))); settled {
 				spare := h.core.Facts().Spare(seat.Spare)
-				at = config.Residence{Since: seat.Since, Peer: spare.Peer, Link: spare.Link, Admin: spare.Admin}
+				at = config.Residence{Since: seat.Since, Peer: spare.Peer, Link: spare.Link, Admin: spare.Admin, Holder: spare.Name}
 			}
 		})
-		if at.Since > s.book.Residence(index).Since {
+		switch known := s.book.Residence(index); {
+		case at.Since > known.Since:
 			s.noteMoves([]int{index}, s.book.Settle(index, at))
+		case at.Since == known.Since && at.Holder != known.Holder: // version 0.7.0 kept no name
+			s.noteMoves(nil, s.book.Settle(index, at))
 		}
 	}
 }

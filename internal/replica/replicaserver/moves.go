@@ -29,7 +29,7 @@ func (s *server) mover(disk vsr.Disk, found vsr.Recovered) *moving.Follower {
 		return nil
 	}
 	f := s.newFollower(disk, moving.Move{Since: own.Since, Address: own.Peer}, s.book, s.config.Moved.CopyRate)
-	f.Dial = s.dialPeerAsFollower
+	f.Dial, f.Leftover = s.dialPeerAsFollower, s.onEarlierData()
 	if seat := s.config.Seat; seat != nil {
 		f.Home, f.Roams, f.QuietRate = int(seat.Source)%s.book.Len(), true, quietRebuildRate
 		f.Gained = func() { s.opening.gains.Add(1) }
@@ -85,7 +85,7 @@ func (s *server) tradeBooks(c *conn) error {
 	if err != nil {
 		return err
 	}
-	theirs, err := readMessage(c)
+	theirs, err := readGreeting(c)
 	if err != nil {
 		return err
 	}

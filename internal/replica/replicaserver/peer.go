@@ -250,7 +250,7 @@ func (s *server) receive(c *conn, r *route) error {
 		arriving = func(start []byte) { s.enter(func() { s.node.Arriving(r.peer, start) }) }
 	}
 	for {
-		b, err := readReporting(c, arriving)
+		b, err := readReporting(c, vsr.MaxMessage, arriving)
 		if errors.Is(err, errOversize) {
 			return err
 		} else if err != nil {
@@ -265,21 +265,25 @@ func (s *server) receive(c *conn, r *route) error {
 
 var errOversize = errors.New("message too large")
 
-// readMessage returns a new buffer, since the node keeps what it decodes to.
-func readMessage(r io.Reader) ([]byte, error) { return readReporting(r, nil) }
+// maxGreeting bounds each message before the first of the protocol's: a book, or some revocations.
+const maxGreeting = 256 << 10
+
+// readGreeting reads one of those.
+func readGreeting(r io.Reader) ([]byte, error) { return readReporting(r, maxGreeting, nil) }
 
 // arrivalPeriod is the least time between two reports of one message.
 const arrivalPeriod = 20 * time.Millisecond
 
-// readReporting is readMessage. While a message comes in parts, it shows what it has to arriving, if that is set.
-func readReporting(r io.Reader, arriving func(start []byte)) ([]byte, error) {
+// readReporting returns a message in a new buffer, since the node keeps what it decodes to.
+// While a message comes in parts, it shows what it has to arriving, if that is set.
+func readReporting(r io.Reader, limit uint32, arriving func(start []byte)) ([]byte, error) {
 	var length [4]byte
 	if _, err := io.ReadFull(r, length[:]); err != nil {
 		return nil, err
 	}
 	size := binary.LittleEndian.Uint32(length[:])
-	if size > vsr.MaxMessage {
-		return nil, fmt.Errorf("%w: %d bytes, and the limit is %d", errOversize, size, vsr.MaxMessage)
+	if size > limit {
+		return nil, fmt.Errorf("%w: %d bytes, and the limit is %d", errOversize, size, limit)
 	}
 	b := make([]byte, size)
 	var reported time.Time

@@ -58,9 +58,6 @@ func (s *server) heir(ctx context.Context, disk vsr.Disk, found vsr.Recovered) (
 // dialLineup connects to the moving.Source of any replica of a group's lineup.
 func (s *server) dialLineup(ctx context.Context, group, number int, address string) (net.Conn, error) {
 	return s.dialAsFollower(ctx, address, func(id pki.Identity) error {
-		if s.revocations.list.Refuses(id.Name, id.Issued) {
-			return errRevoked
-		}
 		if id.Group.Index != group {
 			return fmt.Errorf("%q is not of group %d", id.Name, group)
 		}

@@ -36,7 +36,7 @@ func (s *server) signpost(ctx context.Context, successor *config.Lineup) error {
 	var peers []string
 	for peer := range s.book.Len() {
 		if peer != s.config.Index {
-			peers = append(peers, s.book.Address(peer, 0))
+			peers = append(peers, s.book.Whereabouts(peer))
 		}
 	}
 	s.dismiss(ctx, int(s.lineup()), peers, frame.Addresses, time.Second)

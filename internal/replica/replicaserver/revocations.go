@@ -39,14 +39,15 @@ func (s *server) watchRevocations() {
 	}
 }
 
-func (r *revocations) revoked(id pki.Identity) bool {
-	return id.IsRevokedIn(func(name string) uint64 {
-		before := r.list.RevokedBefore(name)
-		if r.node != nil {
-			before = max(before, r.node.Revocations().RevokedBefore(wire.KeyOf(name)))
-		}
-		return before
-	})
+func (r *revocations) revoked(id pki.Identity) bool { return id.IsRevokedIn(r.timeOf) }
+
+// timeOf returns the time of a name's revocation, by the file or the log, or 0.
+func (r *revocations) timeOf(name string) uint64 {
+	before := r.list.RevokedBefore(name)
+	if r.node != nil {
+		before = max(before, r.node.Revocations().RevokedBefore(wire.KeyOf(name)))
+	}
+	return before
 }
 
 // shutOutRevoked closes the connections of revoked certificates. The caller holds the node's

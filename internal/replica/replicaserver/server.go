@@ -148,6 +148,7 @@ func runOnce(ctx context.Context, cfg config.Replica, options Options) error {
 	if err != nil {
 		return err
 	}
+	revoked.Add(cfg.Made.ShutOut.Revocations())
 	successor, err := cfg.Successor()
 	if err != nil {
 		return err
@@ -336,6 +337,7 @@ func (s *server) start(ctx context.Context, l listeners) {
 	s.running.Go(func() { s.mendLog(ctx) })
 	s.running.Go(func() { s.dismissParents(ctx) })
 	s.running.Go(func() { s.revokeLineups(ctx) })
+	s.running.Go(func() { s.revokeFormerHolders(ctx) })
 	s.running.Go(func() { s.announce(ctx) })
 	s.running.Go(func() { s.carrier.run(ctx) })
 	s.running.Go(func() { s.healer.run(ctx) })

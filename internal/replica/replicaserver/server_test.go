@@ -194,7 +194,7 @@ func FuzzReadMessage(f *testing.F) {
 	f.Add([]byte{1, 0, 0, 0, 7})
 	f.Add([]byte{255, 255, 255, 255})
 	f.Fuzz(func(t *testing.T, data []byte) {
-		b, err := readMessage(bytes.NewReader(data))
+		b, err := readGreeting(bytes.NewReader(data))
 		if len(b) > vsr.MaxMessage || err == nil && !bytes.HasPrefix(data, append(binary.LittleEndian.AppendUint32(nil, uint32(len(b))), b...)) {
 			t.Fatalf("read %d bytes from %x", len(b), data)
 		}

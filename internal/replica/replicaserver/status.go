@@ -74,6 +74,7 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 	s.ForgetfulMQTT, s.Capacity = forgetful, b.describeCapacity(&stats)
 	s.MovePlans = host(b).movePlans(shared.Directory)
 	s.Moves = b.book.Moves() // after the plans, so that a move which ends meanwhile is in one of the two
+	s.ShutOut = b.shutOut()
 	s.Register = registry.RegisterMark(stats.Register)
 	describeHistory(&s, &node, viewTable)
 	s.Salvaged, _ = b.salvaged.Encode()

@@ -20,6 +20,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/telemetry"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/replica/blocklist"
 	"corvale.example/harrowgate/internal/replica/healing"
 	"corvale.example/harrowgate/internal/replica/replicaserver"
 )
@@ -41,7 +42,11 @@ func Run(ctx context.Context, dir string, log *slog.Logger, run RunFunc) error {
 		if err != nil {
 			return err
 		}
-		s := &spare{folder: folder, log: log.With("node", folder.Credential.Name), age: age, desk: desk}
+		revoked, _, err := blocklist.Open(folder.Folder())
+		if err != nil {
+			return err
+		}
+		s := &spare{folder: folder, revoked: revoked, log: log.With("node", folder.Credential.Name), age: age, desk: desk}
 		phase, end := context.WithCancel(ctx)
 		s.endPhase = end
 		if replica == nil {
@@ -67,6 +72,8 @@ type spare struct {
 	desk    *healing.Desk // it outlasts the phase, as does age
 	held    *healing.Key
 	offered *config.SeatOffer // by the call that is being answered
+	// revoked has the nodes that primaries have said are shut out. It is only for refusing calls, and a seat does not inherit it.
+	revoked *blocklist.List
 	// Either of these ends the phase.
 	taken, released bool
 }
@@ -130,6 +137,9 @@ func (s *spare) answerPrimaries(ctx context.Context, peers net.Listener, progres
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
+		if err := s.checkCaller(from, call.ShutOut); err != nil {
+			return healing.Answer{}, err
+		}
 		s.offered = call.Replica
 		made := progress()
 		if made.Full {
@@ -139,6 +149,19 @@ func (s *spare) answerPrimaries(ctx context.Context, peers net.Listener, progres
 		a.Doing, a.Gains, a.Budget = made.Doing, made.Gains, int64(s.folder.DiskBudget)
 		return a, err
 	}))
+}
+
+// checkCaller refuses one that is known to be revoked, and otherwise keeps what it says of others. The caller holds s.mu.
+func (s *spare) checkCaller(from pki.Identity, others config.ShutOut) error {
+	if from.IsRevokedIn(s.revoked.RevokedBefore) || s.revoked.Refuses(pki.LineupName(from.Group, from.Lineup), from.Issued) {
+		return fmt.Errorf("this certificate of %s is revoked", from.Holder())
+	}
+	if len(s.revoked.Add(others.Revocations())) > 0 {
+		if err := s.revoked.Save(); err != nil {
+			s.log.Warn("cannot store revocations, so after a restart this spare must hear of them again", "error", err)
+		}
+	}
+	return nil
 }
 
 // answer serves one path to one role. A phase that a request has ended is over only when its answer has left.

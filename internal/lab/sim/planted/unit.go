@@ -2,6 +2,8 @@ package main
 
 // unitBugs gives the test for each bug that the simulator is not relied on to catch.
 var unitBugs = map[bug][]string{
+	{"move: data from an earlier stay keeps its uncommitted end", "internal/replica/moving/follower.go", "if err == nil && f.Leftover {", "if false {"}: unitTest(
+		"lab/sim", "TestMovesBackOntoOldData"),
 	{"size limit: the smallest interests go first", "internal/replica/topiclog/givenup.go", "cmp.Compare(size[b], size[a])", "cmp.Compare(size[a], size[b])"}: unitTest(
 		"replica", "TestTheLargestInterestsAreGivenUp"),
 	{"size limit: interests are given up one by one for ever", "internal/replica/sparer.go", "t.sparer.rounds < selectiveRounds && ", ""}: unitTest(
