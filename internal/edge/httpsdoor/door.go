@@ -104,8 +104,8 @@ func (d *Door) Serve(ctx context.Context, l *net.TCPListener, config *tls.Config
 	})
 
 	err := web.Serve(shaken)
-	callers.Range(func(conn, _ any) bool {
-		_ = conn.(*tls.Conn).NetConn().Close()
+	callers.Range(func(_, c any) bool {
+		c.(*caller).hangUp()
 		return true
 	})
 	if errors.Is(err, net.ErrClosed) {
