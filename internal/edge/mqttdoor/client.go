@@ -162,7 +162,7 @@ func (c *client) poll(effects *mqttconn.Effects) bool {
 	}
 	if effects.Connected {
 		c.hash.Store(c.logic.Client())
-		c.key, c.session = sessionKey{c.identity.Name, c.logic.Client()}, c.logic.Session()
+		c.key, c.session = sessionKey{c.identity.Name, c.identity.Role, c.logic.Client()}, c.logic.Session()
 	}
 	c.readOn()
 	return true

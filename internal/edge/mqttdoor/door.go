@@ -129,6 +129,7 @@ func (h *home) SummonsMissed() { h.primaries.Add(1) }
 
 type sessionKey struct {
 	credential string
+	role       edge.Role
 	client     uint64
 }
 
@@ -228,7 +229,7 @@ func (d *Door) admit(conn *tls.Conn, socket *accept.Socket, since []wire.Commit)
 		MayWrite: func(topic []byte) bool { return c.core().MayWrite(&c.identity, topic) },
 		MayRead:  c.mayRead, IsCommand: c.isCommand,
 		ExpiryClock: c.expiryClock, Primaries: c.home.primaries.Load,
-		ReadsFull: d.homes[0].full.Load, Waits: func(hash uint64) bool { return d.mustWait(identity.Name, hash) },
+		ReadsFull: d.homes[0].full.Load, Waits: func(hash uint64) bool { return d.mustWait(&c.identity, hash) },
 	}
 	if readable := identity.Readable(); len(readable) > 0 {
 		config.ResponsePrefix = readable[0]
@@ -279,10 +280,12 @@ func (c *client) reasonOf(err *wire.Error, busy mqtt.Reason) *mqtt.Error {
 }
 
 // mustWait reports whether a CONNECT would replace a connection that is still storing.
-func (d *Door) mustWait(credential string, hash uint64) bool {
+func (d *Door) mustWait(identity *edge.Identity, hash uint64) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return slices.ContainsFunc(d.byName[credential], func(other *client) bool { return other.storing.Load() && other.hash.Load() == hash })
+	return slices.ContainsFunc(d.byName[identity.Name], func(other *client) bool {
+		return other.identity.Role == identity.Role && other.storing.Load() && other.hash.Load() == hash
+	})
 }
 
 // takeOver ends whichever of two connections of one client the cluster has fenced. One

@@ -259,4 +259,9 @@ const (
 	// The archive.
 
 	ArchiveHoles Rule = 8 // an operator can give up archived entries that the store has lost, and readers are told of just those records
+
+	// Splits, and names with two roles.
+
+	SplitDropsOnlyOthers Rule = 8 // a split prunes nothing of a gateway that stays by a list, or whose name is also a consumer's
+	MQTTRolesApart       Rule = 8 // a gateway and a consumer of one name have separate MQTT sessions
 )

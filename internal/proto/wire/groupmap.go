@@ -115,8 +115,13 @@ func (m *Map) Moves(child int, key *Key) bool {
 	if (h^h>>27)*0x94d049bb133111eb>>63 == 0 && !s.All {
 		return false
 	}
+	return !s.Keeps(key)
+}
+
+// Keeps reports whether a key is in Stay.
+func (s *GroupSplit) Keeps(key *Key) bool {
 	_, stays := slices.BinarySearchFunc(s.Stay, *key, CompareKeys)
-	return !stays
+	return stays
 }
 
 // CompareKeys gives the order of GroupSplit.Stay.

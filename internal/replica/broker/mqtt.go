@@ -40,6 +40,8 @@ func (b mqttHost) DropPosition(owner string, gateway bool, name string) bool {
 
 func (b mqttHost) HasUnread(name string) bool { return b.topicLog.HasUnread(name) }
 
+func (b mqttHost) HasConsumer(name string) bool { return b.topicLog.HasConsumer(name) }
+
 // Disowns leaves a consumer's sessions in the first group.
 func (b mqttHost) Disowns(owner string, gateway bool) bool {
 	if s := &b.splits; s.Map != nil && gateway {

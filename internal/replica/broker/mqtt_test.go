@@ -14,6 +14,7 @@ type mqttEdge struct {
 	*primary
 	t       *testing.T
 	name    string
+	gateway bool
 	connect *wire.Command
 	session wire.SessionID
 	number  uint64
@@ -28,8 +29,12 @@ func mqttPrimary(receipts int) *primary {
 
 // dial samples since, and makes a CONNECT that is not yet logged.
 func (p *primary) dial(t *testing.T, name string, part wire.MQTTCommand) *mqttEdge {
+	return p.dialAs(t, name, name == "gateway", part)
+}
+
+func (p *primary) dialAs(t *testing.T, name string, gateway bool, part wire.MQTTCommand) *mqttEdge {
 	p.commitEntry((&wire.Command{Kind: wire.KindBarrier, Heard: p.entry.Commit}).Append(nil))
-	e := &mqttEdge{primary: p, t: t, name: name}
+	e := &mqttEdge{primary: p, t: t, name: name, gateway: gateway}
 	s := wire.Submit{Since: p.entry.Commit, Window: wire.MaxWindow, Tenure: wire.Yield, MQTT: part.Append(nil)}
 	le.PutUint64(s.Nonce[:], uint64(p.entry.Commit))
 	e.connect = e.pack(&s)
@@ -37,7 +42,7 @@ func (p *primary) dial(t *testing.T, name string, part wire.MQTTCommand) *mqttEd
 }
 
 func (e *mqttEdge) pack(s *wire.Submit) *wire.Command {
-	cmd := &wire.Command{Name: []byte(e.name), Heard: e.entry.Commit, Gateway: e.name == "gateway"}
+	cmd := &wire.Command{Name: []byte(e.name), Heard: e.entry.Commit, Gateway: e.gateway}
 	cmd.Pack(s, nil)
 	return cmd
 }

@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"slices"
 	"time"
 
 	"corvale.example/harrowgate/internal/base/flat"
@@ -65,16 +66,16 @@ func (b *Broker) prune() {
 		return
 	}
 	var done bool
-	p, owners := &b.pruning, ownerTest{&b.splits, &b.anchors}
+	p, owners := &b.pruning, ownerTest{&b.splits, &b.anchors, b.entry.Format}
 	switch hooks := tablehook.Of(b.table); p.stage {
 	case pruneTags:
-		done = b.tags.Sift(&p.sieve, pruneStep, owners.hasLeft)
+		done = b.tags.Sift(&p.sieve, pruneStep, owners.HasLeft)
 	case pruneMQTT:
-		done = b.mqtt.Sift(&p.sieve, pruneStep, owners.seatHasLeft)
+		done = b.mqtt.Sift(mqttHost{b}, &p.sieve, pruneStep, owners)
 	case pruneReceipts:
-		done = hooks.SiftReceipts(&p.sieve, pruneStep, owners.hasLeft)
+		done = hooks.SiftReceipts(&p.sieve, pruneStep, owners.HasLeft)
 	default:
-		done = hooks.SiftVouchers(&p.sieve, pruneStep, owners.hasLeft)
+		done = hooks.SiftVouchers(&p.sieve, pruneStep, owners.HasLeft)
 	}
 	if done {
 		p.stage = (p.stage + 1) % (pruneVouchers + 1)
@@ -82,19 +83,32 @@ func (b *Broker) prune() {
 	b.entry.Fold(uint64(b.tags.Len())<<8|uint64(p.stage), uint64(b.mqtt.Len()))
 }
 
-// An ownerTest tells from a credential's key whether a split has moved it to another group.
+// An ownerTest tells from a gateway's key whether a split has moved it to another group. It implements mqttsessions.Owners.
 type ownerTest struct {
 	splits  *lineup.Splits
 	anchors *anchors
+	format  wire.Format
 }
 
-// hasLeft reports whether another group surely owns the credential with a key, which was used here at a commit number.
-func (o ownerTest) hasLeft(key *wire.Key, used uint64) bool {
+// HasLeft reports whether another group surely owns the gateway with a key, which was used here at a commit number.
+func (o ownerTest) HasLeft(key *wire.Key, used uint64) bool {
 	s := o.splits
 	if s.Map.SplitOf(s.Group) != nil {
-		return !s.KeepsKey(key) || o.anchors.keys.Find(key) != 0
+		return !s.KeepsKey(key) || o.staysInRoot(key)
 	}
 	return !s.KeepsKey(key) && !o.anchors.mayHave(key, wire.Commit(used))
+}
+
+// staysInRoot reports whether a gateway's name is known to choose its group. Before format 8 every anchor was taken for such a name.
+func (o ownerTest) staysInRoot(key *wire.Key) bool {
+	ref := o.anchors.keys.Find(key)
+	return ref != 0 && (o.anchors.keys.At(ref).chooses || !o.format.Has(rule.SplitDropsOnlyOthers))
+}
+
+// IsListed reports whether a key is an anchor, or one that some split has kept in its parent.
+func (o ownerTest) IsListed(key *wire.Key) bool {
+	return o.anchors.keys.Find(key) != 0 ||
+		o.format.Has(rule.SplitDropsOnlyOthers) && slices.ContainsFunc(o.splits.Map.Splits, func(s wire.GroupSplit) bool { return s.Keeps(key) })
 }
 
 func (p pruning) encode(e *flat.Encoder, format wire.Format) {
@@ -115,14 +129,20 @@ func decodePruning(d *flat.Decoder, format wire.Format) (p pruning) {
 }
 
 // anchors has the keys of the credentials that no split moves, whatever their keys are: gateways whose names choose a
-// group, and consumers that have MQTT sessions. The tables know no names, and pruning must spare these.
+// group, and consumers that had MQTT sessions before format 8. The tables know no names, and pruning must spare these.
 type anchors struct {
-	keys flat.LRU[struct{}]
+	keys flat.LRU[anchor]
 	// since is the commit number after which every such credential that was used here is in keys.
 	since wire.Commit
 }
 
-// maxAnchors bounds them. At the limit they are forgotten, and pruning then spares all that was last used before that.
+type anchor struct {
+	// chooses is set, from format 8 on, if the name chooses its group. Without it the key may
+	// be that of a consumer, and then also that of a gateway of the same name, which a split does move.
+	chooses bool
+}
+
+// maxAnchors bounds the anchors. At the limit they are forgotten, and pruning then spares all that was last used before that.
 const maxAnchors = 1 << 18
 
 func (a *anchors) mayHave(key *wire.Key, used wire.Commit) bool {
@@ -135,48 +155,49 @@ func (a *anchors) note(entry *apply.Entry) {
 	if w.Ordinary {
 		return
 	}
-	if _, chosen := wire.ChosenGroup(w.Command.Name); !chosen && (w.Submit.MQTT == nil || w.Command.Gateway) || !entry.Format.Has(rule.Splits) || a.keys.Find(&w.Command.Key) != 0 {
+	_, chosen := wire.ChosenGroup(w.Command.Name)
+	unmarkedConsumer := w.Submit.MQTT != nil && !w.Command.Gateway && !entry.Format.Has(rule.MQTTRolesApart)
+	if !chosen && !unmarkedConsumer || !entry.Format.Has(rule.Splits) {
 		return
 	}
-	if a.keys.Len() == maxAnchors {
-		*a = anchors{since: w.At - 1}
+	ref := a.keys.Find(&w.Command.Key)
+	if ref == 0 {
+		if a.keys.Len() == maxAnchors {
+			*a = anchors{since: w.At - 1}
+		}
+		ref, _ = a.keys.Add(&w.Command.Key)
 	}
-	a.keys.Add(&w.Command.Key)
+	if chosen && entry.Format.Has(rule.SplitDropsOnlyOthers) && !a.keys.At(ref).chooses {
+		a.keys.Edit(ref).chooses = true
+	}
 }
 
-// | since | key 16... |
+// | since | (key 16 | from format 8 on: chooses)... |
 var anchorsSection = section{
 	Name: "anchors", Since: rule.Splits,
 	Capture: func(b *Broker) checkpoint.Image {
 		if b.anchors.since == 0 && b.anchors.keys.Len() == 0 {
 			return checkpoint.Image{}
 		}
-		view, since := b.anchors.keys.Freeze(), b.anchors.since
+		view, since, format := b.anchors.keys.Freeze(), b.anchors.since, b.entry.Format
 		return checkpoint.Image{Release: view.Release, Write: func(e *flat.Encoder) {
 			e.Uints(uint64(since), uint64(view.Len()))
-			for key := range view.All() {
+			for key, a := range view.All() {
 				e.Raw(key[:])
+				if format.Has(rule.SplitDropsOnlyOthers) {
+					e.Bool(a.chooses)
+				}
 			}
 		}}
 	},
 	Load: func(b *Broker, d *flat.Decoder) {
 		b.anchors.since = wire.Commit(d.AtMost("a commit number", uint64(b.entry.Commit)))
 		for range d.List("anchors", maxAnchors) {
-			b.anchors.keys.Load(new(d.Key()))
+			_, a := b.anchors.keys.Load(new(d.Key()))
+			a.chooses = b.entry.Format.Has(rule.SplitDropsOnlyOthers) && d.Bool()
 		}
 		if b.anchors.keys.Loaded() != 0 {
 			d.Fail("an anchor appears twice")
 		}
 	},
-}
-
-// seatHasLeft is hasLeft for an MQTT session. Its key differs from its credential's in the first byte, and the anchors have only the latter.
-func (o ownerTest) seatHasLeft(seat *wire.Key, used uint64) bool {
-	for i := range byte(wire.MaxMQTTSeats) {
-		credential := *seat
-		if credential[0] ^= i; o.anchors.keys.Find(&credential) != 0 {
-			return o.hasLeft(&credential, used)
-		}
-	}
-	return o.hasLeft(seat, used)
 }

@@ -18,6 +18,7 @@ import (
 //	         | from format 4 on: ended | ousted connection | its number | expiry | review |
 //	         | flags: left 1, lapses 2, extra 4 | owner | gateway | clock, if it lapses |
 //	         | from format 5 on: refused for their tags | tags | label: credential | client | cut |
+//	         | from format 8 on: role |
 func (t *Table) Capture(format wire.Format) (write func(*flat.Encoder), release func()) {
 	horizon, records := t.horizon, t.records
 	if t.table.Len() == 0 && horizon == 0 && records == 0 {
@@ -53,6 +54,9 @@ func (t *Table) Capture(format wire.Format) (write func(*flat.Encoder), release 
 				e.Bytes([]byte(s.label.client))
 				e.Bool(s.cut)
 			}
+			if format.Has(rule.MQTTRolesApart) {
+				e.Uint(uint64(s.role))
+			}
 		}
 	}, view.Release
 }
@@ -78,6 +82,9 @@ func (t *Table) Load(d *flat.Decoder, format wire.Format) {
 			s.refusedTag = uint16(d.AtMost("refusals", math.MaxUint16))
 			s.tags.decode(d)
 			s.label, s.cut = label{text(d), text(d)}, d.Bool()
+		}
+		if format.Has(rule.MQTTRolesApart) {
+			s.role = role(d.AtMost("a role", uint64(consumerRole)))
 		}
 		t.restore(&key, &s)
 	}

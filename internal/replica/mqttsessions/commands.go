@@ -91,7 +91,7 @@ func (r *run) connect(a *wire.Answer) wire.Result {
 		own, _ = r.table.Add(free)
 	default:
 		own = victim
-		r.Presence.SessionEnded(r.clientOf(r.table.At(own).client))
+		r.noteEviction(r.table.At(own))
 		r.setSubscriptions(r.table.Edit(own), nil)
 		old.horizon, old.Leftovers = r.table.At(own).fence(), r.table.At(own).Leftovers
 	}
@@ -113,7 +113,7 @@ func (r *run) connect(a *wire.Answer) wire.Result {
 		ousted, old.fences = oustedConnection{s.connection, s.number}, true
 	}
 	*s = session{
-		ousted: ousted,
+		ousted: ousted, role: r.ownRole(),
 		client: cmd.Client, nonce: r.Submit.Nonce, connection: wire.SessionID(r.At), horizon: old.horizon,
 		persistent: cmd.Persistent, fences: old.fences || cmd.Persistent, MQTTSession: old.MQTTSession, tags: old.tags,
 	}
@@ -320,8 +320,10 @@ func (r *run) setSubscriptions(s *session, list []wire.MQTTSubscription) {
 		if slices.ContainsFunc(list, func(kept wire.MQTTSubscription) bool { return kept.Filter == old.Filter }) || old.IsShared() && r.hasOtherMember(s, old.Filter) {
 			continue
 		}
-		for _, position := range old.Positions(&cmd.Key, s.client) {
-			r.host.DropPosition(string(cmd.Name), false, position)
+		if r.ownRole() != gatewayRole {
+			for _, position := range old.Positions(&cmd.Key, s.client) {
+				r.host.DropPosition(string(cmd.Name), false, position)
+			}
 		}
 		own := wire.MQTTSessionPositionOf(s.client, old.Filter)
 		if cmd.Gateway && r.Format.Has(rule.MQTTSessionPositions) && !slices.Contains(s.Leftovers, own) && len(s.Leftovers) < wire.MaxMQTTLeftovers {
@@ -335,7 +337,7 @@ func (r *run) setSubscriptions(s *session, list []wire.MQTTSubscription) {
 func (t *Table) HasPosition(consumer *wire.Key, position string) bool {
 	for _, s := range t.seatsOf(consumer) {
 		for _, subscription := range s.Subscriptions {
-			if slices.Contains(subscription.Positions(consumer, s.client), position) {
+			if s.role != gatewayRole && slices.Contains(subscription.Positions(consumer, s.client), position) {
 				return true
 			}
 		}

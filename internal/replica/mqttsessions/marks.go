@@ -15,7 +15,7 @@ import (
 func (r *run) raiseMarks(ref flat.Ref) {
 	for _, mark := range r.command.Marks {
 		for seat := range wire.MaxMQTTSeats {
-			if other := r.table.Find(seatKey(&r.Command.Key, seat)); other == ref || other != 0 && r.table.At(other).lacksMark(mark.Filter) {
+			if other := r.table.Find(seatKey(&r.Command.Key, seat)); other == ref || other != 0 && r.table.At(other).lacksMark(mark.Filter) && !r.isOtherRoles(r.table.At(other)) {
 				s := r.table.Edit(other)
 				s.Marks = wire.RaiseMQTTMark(s.Marks, mark)
 			}

@@ -32,6 +32,9 @@ func (r *run) takeCensus() (c census) {
 			continue
 		}
 		s := r.table.At(ref)
+		if r.isOffLimits(s) {
+			continue
+		}
 		consider := func(best *flat.Ref, is bool) {
 			if is && (*best == 0 || r.givesWayBefore(s, r.table.At(*best))) {
 				*best = ref
@@ -106,7 +109,7 @@ func (r *run) isExtra(s, old *session) bool {
 	}
 	kept := 0
 	for _, other := range r.seatsOf(&r.Command.Key) {
-		kept += int(wire.Flag(other.persistent && !other.extra && !r.isAbandoned(other) && other.client != s.client, 1))
+		kept += int(wire.Flag(other.persistent && !other.extra && !r.isAbandoned(other) && other.client != s.client && !r.isOtherRoles(other), 1))
 	}
 	return kept >= wire.MaxMQTTClients
 }

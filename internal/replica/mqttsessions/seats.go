@@ -16,11 +16,12 @@ import (
 func (r *run) findSeats(client uint64) (own flat.Ref, free *wire.Key, victim flat.Ref, horizon wire.SessionID) {
 	cmd := r.Command
 	horizon = r.horizon
+	offLimits := 0
 	for seat := range wire.MaxMQTTSeats {
 		key := seatKey(&cmd.Key, seat)
 		ref := r.table.Find(key)
 		if ref == 0 {
-			if free == nil && seat < wire.MaxMQTTClients {
+			if free == nil && seat-offLimits < wire.MaxMQTTClients {
 				free = key
 			}
 			continue
@@ -28,7 +29,9 @@ func (r *run) findSeats(client uint64) (own flat.Ref, free *wire.Key, victim fla
 		s := r.table.At(ref)
 		horizon = max(horizon, s.horizon)
 		switch {
-		case s.client == client:
+		case r.isOffLimits(s):
+			offLimits++
+		case s.client == client && !r.isOtherRoles(s):
 			own = ref
 		case r.isNeeded(s):
 		case victim == 0 || r.givesWayBefore(s, r.table.At(victim)):
@@ -76,6 +79,9 @@ func (r *run) spareConnected(victim flat.Ref) (free *wire.Key, givesWay flat.Ref
 			continue
 		}
 		s := r.table.At(ref)
+		if r.isOffLimits(s) {
+			continue
+		}
 		subscribers += min(len(s.Subscriptions), 1)
 		switch {
 		case len(s.Subscriptions) == 0 || len(s.Held)+len(s.tags.recent) > 0 || s.mayHaveReleased() || r.isConnected(s):

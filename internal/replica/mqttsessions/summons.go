@@ -39,7 +39,7 @@ func (r *run) contest() (silent flat.Ref) {
 	}
 	for seat := range wire.MaxMQTTSeats {
 		ref := r.table.Find(seatKey(&r.Command.Key, seat))
-		if ref == 0 || !r.isConnected(r.table.At(ref)) {
+		if ref == 0 || !r.isConnected(r.table.At(ref)) || r.isOffLimits(r.table.At(ref)) {
 			continue
 		}
 		s := r.table.At(ref)

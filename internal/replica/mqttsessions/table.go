@@ -31,6 +31,8 @@ type Host interface {
 	DropPosition(owner string, gateway bool, name string) bool
 	// HasUnread reports whether a consumer's position has yet to pass a record.
 	HasUnread(name string) bool
+	// HasConsumer reports whether some consumer has a position of this name.
+	HasConsumer(name string) bool
 	// Disowns reports whether a split has left a credential's sessions to another group.
 	Disowns(owner string, gateway bool) bool
 	// IsRevoked reports whether the certificate with which a credential left a will is revoked.
@@ -121,6 +123,7 @@ type session struct {
 	ended      bool // from format 4 on: only its fence and its marks are left
 	cut        bool // from format 5 on: its connection is taken for gone, and may do no more
 	persistent bool
+	role       role
 	extra      bool // from format 6 on: see persistent.go
 	// fences is set once the client has had a persistent session. A late CONNECT could then
 	// bring a message that a later connection has delivered, so that must be remembered.

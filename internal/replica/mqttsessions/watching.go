@@ -20,8 +20,25 @@ func seconds(count uint32) time.Duration { return time.Duration(count) * time.Se
 
 // watch follows a granted CONNECT.
 func (r *run) watch() {
-	if !r.command.Rejoins {
-		r.Presence.Connect(r.clientOf(r.command.Client), wire.SessionID(r.At), r.Submit.Nonce, r.command.Lease, r.command.Will)
+	if r.command.Rejoins {
+		return
+	}
+	client := r.clientOf(r.command.Client)
+	if !r.Format.Has(rule.MQTTRolesApart) {
+		r.Presence.Forget(inOtherRole(client))
+	}
+	r.Presence.Connect(client, wire.SessionID(r.At), r.Submit.Nonce, r.command.Lease, r.command.Will)
+}
+
+// noteEviction is for a session that gives way to the running command's client.
+func (r *run) noteEviction(s *session) {
+	client := r.clientOf(s.client)
+	if r.isOtherRoles(s) {
+		client = inOtherRole(client)
+	}
+	r.Presence.SessionEnded(client)
+	if !r.Format.Has(rule.MQTTRolesApart) {
+		r.Presence.SessionEnded(inOtherRole(client))
 	}
 }
 

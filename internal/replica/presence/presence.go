@@ -24,11 +24,11 @@ const (
 	MoveTime = 5 * time.Second
 )
 
-// A Client is a credential's name and the hash of a client identifier.
+// A Client is a credential's name and role, and the hash of a client identifier.
 type Client struct {
 	Name    string
 	ID      uint64
-	Gateway bool // the credential's role, which does not tell clients apart
+	Gateway bool
 }
 
 // A watch is one client's latest connection. It is replaced and never changed, so a snapshot may share it.
@@ -87,7 +87,7 @@ func newIndex(first func(a, b *watch) int) *btree.BTreeG[*watch] {
 		if order := first(a, b); order != 0 {
 			return order < 0
 		}
-		return a.Name < b.Name || a.Name == b.Name && a.ID < b.ID
+		return a.Name < b.Name || a.Name == b.Name && (a.ID < b.ID || a.ID == b.ID && !a.Gateway && b.Gateway)
 	}, btree.Options{NoLocks: true})
 }
 
@@ -156,9 +156,7 @@ func (t *Table) HasRoom(c Client, will []byte) bool {
 
 // Connect follows a granted CONNECT. It drops the client's earlier will, and watches the connection if that has a lease.
 func (t *Table) Connect(c Client, connection wire.SessionID, nonce wire.Nonce, lease uint64, will []byte) {
-	if old := t.find(c); old != nil {
-		t.remove(old)
-	}
+	t.Forget(c)
 	for _, old := range t.withSameWill(c.Name, will) {
 		if old.lease == 0 {
 			t.remove(old) // it has ended
@@ -167,6 +165,13 @@ func (t *Table) Connect(c Client, connection wire.SessionID, nonce wire.Nonce, l
 	if lease != 0 {
 		t.Renew(lease, wire.Commit(connection))
 		t.add(&watch{Client: c, connection: connection, nonce: nonce, lease: lease, will: slices.Clone(will)})
+	}
+}
+
+// Forget drops a client's watch, and its will.
+func (t *Table) Forget(c Client) {
+	if old := t.find(c); old != nil {
+		t.remove(old)
 	}
 }
 

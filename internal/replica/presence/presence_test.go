@@ -60,7 +60,7 @@ func (r *rig) store() (count int) {
 	for r.HasDue() {
 		list, _ := wire.DecodeMQTTDueWills(r.Offer(r))
 		for _, due := range list {
-			if _, found := r.TakeWill(Client{Name: due.Name, ID: due.Client}, due.Connection); found {
+			if _, found := r.TakeWill(Client{Name: due.Name, ID: due.Client, Gateway: true}, due.Connection); found {
 				count++
 			}
 		}
@@ -110,7 +110,7 @@ func TestALogThatLostItsEndDropsTheWillsFromBefore(t *testing.T) {
 func TestACredentialHasOnlySoManyWills(t *testing.T) {
 	var table Table
 	for id := range uint64(MaxWillsEach) {
-		table.Connect(Client{Name: "gw", ID: id}, 1, wire.Nonce{1}, 7, someWill)
+		table.Connect(Client{Name: "gw", ID: id, Gateway: true}, 1, wire.Nonce{1}, 7, someWill)
 	}
 	for client, want := range map[Client]bool{{Name: "gw", ID: MaxWillsEach}: false, {Name: "gw"}: true, {Name: "g"}: true} {
 		if table.HasRoom(client, someWill) != want {
@@ -137,9 +137,9 @@ func TestAClientWithoutAnIdentifierIsKnownByItsWill(t *testing.T) {
 		"both were at the dead edge":              {anonymous("a"), anonymous("a"), 0, dead, 2},
 	} {
 		r := &rig{t: t}
-		r.Connect(Client{Name: "gw", ID: 1}, 1, wire.Nonce{1}, dead, c.first)
+		r.Connect(Client{Name: "gw", ID: 1, Gateway: true}, 1, wire.Nonce{1}, dead, c.first)
 		r.pass(c.after)
-		r.Connect(Client{Name: "gw", ID: 2}, 2, wire.Nonce{2}, c.lease, c.second)
+		r.Connect(Client{Name: "gw", ID: 2, Gateway: true}, 2, wire.Nonce{2}, c.lease, c.second)
 		r.pass(wire.MQTTLeaseTime + MoveTime + time.Second - c.after)
 		if stored := r.store(); stored != c.stored {
 			t.Errorf("if %s, %d wills are stored", name, stored)

@@ -65,6 +65,11 @@ func (st *State) DropOwnPosition(owner string, gateway bool, name string) bool {
 	return found
 }
 
+// HasConsumer reports whether some consumer has a position of this name.
+func (st *State) HasConsumer(name string) bool {
+	return st.consumers.find(consumerName{name: name}) != 0
+}
+
 // HasUnread reports whether a consumer's position has yet to pass a record that the sweep has seen.
 func (st *State) HasUnread(name string) bool {
 	ref := st.consumers.find(consumerName{name: name})

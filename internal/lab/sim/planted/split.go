@@ -37,6 +37,12 @@ var splitUnitBugs = map[bug][]string{
 	{"split: a gateway that chooses its group is forgotten", "internal/replica/broker/prune.go", " || a.keys.Find(key) != 0\n", "\n"}: {
 		"./internal/replica/broker", "-run", "TestEachSideOfASplitDropsOnlyTheOthersGateways",
 	},
+	{"split: a consumer's name is taken for one that chooses its group", "internal/replica/broker/prune.go", "o.anchors.keys.At(ref).chooses ||", "true ||"}: {
+		"./internal/replica/broker", "-run", "TestASplitLeavesEveryTableToItsOwner",
+	},
+	{"split: a kept gateway loses its further MQTT sessions", "internal/replica/broker/prune.go", "return s.Keeps(key)", "return false"}: {
+		"./internal/replica/broker", "-run", "TestASplitLeavesEveryTableToItsOwner",
+	},
 	{"split: one that last wrote in format 4 is forgotten", "internal/replica/broker/prune.go", "used <= a.since || ", ""}: {
 		"./internal/replica/broker", "-run", "TestEachSideOfASplitDropsOnlyTheOthersGateways",
 	},
