@@ -123,14 +123,15 @@ func (d *Desk) TakeReads() (list []*Read) {
 
 // Readers stands before an edge's reads.Core as a Desk does before its edge.Core, and is used under the same lock.
 type Readers struct {
-	// KeepsDismissals says that the host takes the replies of Parcel.KeptFor.
+	// KeepsDismissals says that the host takes the replies of Parcel.KeptFor, and calls TakeRegistered.
 	KeepsDismissals bool
 
-	core      *reads.Core
-	staged    func()
-	honours   func(seal.Term) bool
-	parcel    Parcel
-	delivered []*reads.Answer
+	core       *reads.Core
+	staged     func()
+	honours    func(seal.Term) bool
+	parcel     Parcel
+	registered Parcel // see TakeRegistered
+	delivered  []*reads.Answer
 }
 
 // NewReaders returns readers that call staged whenever Take has come to have work. honours is seal.Ring.Honours, by the edge's present keys and time.
@@ -191,6 +192,10 @@ func (r *Readers) Take(now time.Duration, p *Parcel) {
 	r.parcel.moveTo(p)
 }
 
+// TakeRegistered takes the answers that tell listeners by UDP that they are registered. Such a listener stops asking, and
+// opens no dismissal but that registration's. So the host sends these only once it has saved the dismissals that Take has given.
+func (r *Readers) TakeRegistered(p *Parcel) { r.registered.moveTo(p) }
+
 // A caller is the gateway of one Read.
 type caller struct {
 	readers *Readers
@@ -218,6 +223,11 @@ func (c *caller) send(m wire.Message) (sent bool) {
 // Tell implements reads.Waker.
 func (c *caller) Tell(m wire.News) {
 	m.Short = c.short
+	if r := c.readers; m.Registered && r.KeepsDismissals && c.way.route.Line == nil {
+		r.registered.stage(&c.way, &m, Claim{})
+		r.staged()
+		return
+	}
 	c.send(&m)
 }
 

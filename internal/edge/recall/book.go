@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/nowait"
 	"corvale.example/harrowgate/internal/ops/config"
 )
 
@@ -20,8 +21,9 @@ const (
 	// File is the book's name in an edge's folder.
 	File = "listeners.bin"
 	// saveEvery is how often new records are appended and synced. Beyond maxUnsaved bytes of them, more are dropped.
-	// It is short because a listener by UDP registers anew after each command, and then ignores its last Dismissal.
+	// While a listener waits for that, it is done sooner: after a rest of restFactor times as long as the last save took.
 	saveEvery  = 50 * time.Millisecond
+	restFactor = 9
 	maxUnsaved = 16 << 20
 	// The file is rewritten when it has doubled, and grown by leastGrowth. That keeps the newest maxKept bytes.
 	leastGrowth = 4 << 20
@@ -31,11 +33,13 @@ const (
 // A Book is the file of an edge's listeners. It is safe for concurrent use, and only Run and Recall wait for the disk.
 type Book struct {
 	path     string
-	run      uint32      // tells this run's records from earlier ones
-	recalled atomic.Bool // those are no longer needed
+	run      uint32        // tells this run's records from earlier ones
+	awaited  chan struct{} // has a value once Saved has been called
+	recalled atomic.Bool   // those are no longer needed
 
 	mu      sync.Mutex
 	unsaved []byte
+	saved   chan struct{} // see Saved; nil unless somebody waits
 
 	// These belong to Run.
 	size, rewritten int // the file's bytes, now and after it was last rewritten
@@ -43,7 +47,9 @@ type Book struct {
 }
 
 // NewBook returns the book of an edge's folder. The caller calls Run.
-func NewBook(dir string) *Book { return &Book{path: filepath.Join(dir, File), run: rand.Uint32()} }
+func NewBook(dir string) *Book {
+	return &Book{path: filepath.Join(dir, File), run: rand.Uint32(), awaited: make(chan struct{}, 1)}
+}
 
 // Registered notes a listener by UDP, which waits until a date in the cluster's Unix seconds.
 func (b *Book) Registered(l Listener, until uint32) { b.note(l, until) }
@@ -62,10 +68,29 @@ func (b *Book) note(l Listener, until uint32) {
 	}
 }
 
+// Saved returns a channel that is closed once all that has been noted is on the disk, or has failed to get there.
+func (b *Book) Saved() <-chan struct{} {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.saved == nil {
+		b.saved = make(chan struct{})
+		nowait.Send(b.awaited)
+	}
+	return b.saved
+}
+
 // Run keeps the file current until ctx ends. date returns the cluster's, or 0. failed is told of the first error of each series.
 func (b *Book) Run(ctx context.Context, date func() uint32, failed func(error)) {
-	for failing := false; sleep(ctx, saveEvery); {
+	for failing, rest := false, time.Duration(0); sleep(ctx, rest); {
+		select {
+		case <-ctx.Done():
+			return
+		case <-b.awaited:
+		case <-time.After(saveEvery - rest):
+		}
+		began := time.Now()
 		err := b.save(date())
+		rest = min(restFactor*time.Since(began), saveEvery)
 		if err != nil && !failing {
 			failed(err)
 		}
@@ -75,9 +100,12 @@ func (b *Book) Run(ctx context.Context, date func() uint32, failed func(error)) 
 
 func (b *Book) save(date uint32) error {
 	b.mu.Lock()
-	fresh := b.unsaved
-	b.unsaved = nil
+	fresh, saved := b.unsaved, b.saved
+	b.unsaved, b.saved = nil, nil
 	b.mu.Unlock()
+	if saved != nil {
+		defer close(saved)
+	}
 	purge := b.recalled.Load()
 	switch {
 	case purge && !b.purged, len(fresh) > 0 && (!b.begun || b.size+len(fresh) > 2*b.rewritten+leastGrowth):

@@ -1,0 +1,41 @@
+package datagramdoor
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"corvale.example/harrowgate/internal/edge/datagrams"
+)
+
+// longestSave is how long a listener's answer waits for a slow disk. Listeners repeat their requests after a second.
+const longestSave = 500 * time.Millisecond
+
+// send sends replies, which may have dismissals to keep. The answers of datagrams.Readers.TakeRegistered
+// follow once those are saved, on a goroutine that spawn starts.
+func (c *Commands) send(ctx context.Context, replies, registered *datagrams.Parcel, spawn func(func())) {
+	d, first := c.door, c.door.counters()[0]
+	if registered.Len() == 0 {
+		d.parcels.Put(registered)
+		first.sendInBatches(replies, d.outflow.add)
+		return
+	}
+	var noting sync.WaitGroup
+	first.sendInBatches(replies, func(send func()) {
+		noting.Add(1)
+		d.outflow.add(func() {
+			defer noting.Done()
+			send()
+		})
+	})
+	spawn(func() {
+		noting.Wait()
+		select {
+		case <-ctx.Done():
+			return
+		case <-d.Listeners.Saved():
+		case <-time.After(longestSave):
+		}
+		first.sendInBatches(registered, d.outflow.add)
+	})
+}
