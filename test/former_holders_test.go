@@ -193,6 +193,18 @@ func TestANodeThatHasJustStartedBelievesNoRevokedReplica(t *testing.T) {
 		}
 		return mentions(fileText(fresh.Log), listOf("the certificate is revoked"))
 	})
+	toEdge := stolen.ClientTLS(pki.RoleEdge)
+	toEdge.NextProtos = []string{wire.AnnouncementProtocol}
+	announcement := wire.AppendBook((&wire.Lineup{Size: 3, Begun: true}).Append(nil), book)
+	c.eventually("the edge hears it out", func() error {
+		if err := c.sayTo(c.Gateways()[0], toEdge, announcement); err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		return nil
+	})
+	if saved := fileText(filepath.Join(edge.Dir, "moved-0.json")); saved != "" {
+		t.Fatalf("the edge has saved %s", saved)
+	}
 	c.must(c.Replicas[1].Start(), c.Replicas[2].Start())
 	c.ready()
 	c.publish(c.client("meter", 1), "t", "reading")

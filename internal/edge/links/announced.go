@@ -43,8 +43,8 @@ func (s *Links) Announced(conn *tls.Conn, from pki.Identity) error {
 	current := s.current.Load()
 	if err != nil || current.number < m.Number { // the replica tries again, by when the links have turned to its lineup
 		return err
-	} else if current.number == m.Number {
-		(&link{Links: s, lineup: current}).learn(book.Body())
+	} else if current.number == m.Number && !(&link{Links: s, lineup: current}).hear(from, book.Body()) {
+		return nil // it tries again too, since nothing is saved yet
 	}
 	_, err = conn.Write(frame)
 	return err

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"corvale.example/harrowgate/internal/base/nowait"
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/uplink"
 	"corvale.example/harrowgate/internal/ops/config"
@@ -20,6 +21,7 @@ type lineup struct {
 	book     *config.Book
 	failures [wire.MaxReplicas]atomic.Int64 // of dials
 	linked   [wire.MaxReplicas]atomic.Bool
+	hearsay  hearsay
 	// serving is closed once the links may take frames from the core.
 	serving chan struct{}
 
@@ -29,6 +31,9 @@ type lineup struct {
 
 func (s *Links) open(m wire.Lineup) (*lineup, error) {
 	book, err := s.config.OpenBookOf(s.hub.Core.Group().Index, m)
+	if err == nil {
+		book.SaveLater(func() { nowait.Send(s.unsaved) })
+	}
 	m.Begun = false
 	return &lineup{number: m.Number, book: book, serving: make(chan struct{}), described: m}, err
 }
@@ -54,14 +59,16 @@ func (s *Links) Run(ctx context.Context) error {
 			})
 		}
 	}
+	kept := s.wanted()
+	running.Go(func() error { s.keepSaving(ctx, kept); return nil })
 	running.Go(func() error { return s.followLineups(ctx, start) })
 	return running.Wait()
 }
 
-// followLineups keeps links to the lineups that the core wants, and has the edge's folder remember those.
+// followLineups keeps links to the lineups that the core wants.
 func (s *Links) followLineups(ctx context.Context, start func(*lineup)) error {
 	var next *lineup
-	for kept := s.wanted(); ; {
+	for {
 		wanted, had := s.wanted(), []*lineup{s.current.Load(), next}
 		current, err := s.reuse(had, wanted.Current)
 		if err != nil {
@@ -81,12 +88,7 @@ func (s *Links) followLineups(ctx context.Context, start func(*lineup)) error {
 				old.stop()
 			}
 		}
-		if wanted != kept {
-			kept = wanted
-			if err := s.config.KeepLineups(s.hub.Core.Group().Index, wanted.Current, wanted.Next); err != nil {
-				s.hub.Log.Warn("cannot keep the new replicas' addresses, so give this edge its new node.toml before it restarts", "error", err)
-			}
-		}
+		nowait.Send(s.unsaved)
 		select {
 		case <-ctx.Done():
 			return nil
