@@ -2,9 +2,11 @@ package test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"corvale.example/harrowgate/internal/lab/local"
@@ -80,18 +82,29 @@ func (c *cluster) awaitText(file, want string) {
 }
 
 func TestAStandbyOrPromoteThatIsTooOldIsRefusedAndLosesNothing(t *testing.T) {
-	release, promote := buildRelease(t, releases.Format5), argv("promote --rehearsal")
+	for _, commit := range []string{releases.Format5, releases.Format6} {
+		t.Run(commit, func(t *testing.T) { refuseTheStandbyOf(t, commit) })
+	}
+}
+
+func refuseTheStandbyOf(t *testing.T, commit string) {
+	release, promote := buildRelease(t, commit), argv("promote --rehearsal")
 	east, to, out := release.startAs(t, smallCluster), t.TempDir(), filepath.Join(t.TempDir(), "west")
 	stored, copied := east.store("east", 3), instant()
 	release.run(east, "backup", "--to", to, "--timeout", "50s")
 	release.run(east.elsewhere(), "standby", "--from", to, "--out", out)
 	west := release.launchStandby(t, out)
-	west.awaitStandby(copied)
+	west.eventually("the standby's status names the release", func() error {
+		said, _ := west.tryCommand("standby", "status")
+		return mentions(fmt.Sprint(strings.Count(said, wire.TooOld), " nodes"), listOf("4 nodes"))
+	})
 	west.commandFails(promote, "nothing was promoted", wire.TooOld)
 
 	west.restartAsToday()
 	west.awaitStandby(copied)
-	expectRefusal(t, append(listOf(release.binary), append(promote, "--dir", out)...), wire.TooOld)
+	if commit == releases.Format5 { // the promote of 0.6.0 sends the same orders as that of 0.7.0
+		expectRefusal(t, append(listOf(release.binary), append(promote, "--dir", out)...), wire.TooOld)
+	}
 	west.command(promote)
 	west.expectSorted("t", stored)
 }

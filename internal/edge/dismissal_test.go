@@ -12,7 +12,7 @@ func (w *world) lag(d time.Duration) {
 	for end := w.now + d; w.now < end; {
 		w.now += TickInterval
 		w.announce()
-		w.core.Uplink.AppendPathTest(w.now, nil, w.leader(), wire.LatestFormat)
+		w.core.Uplink.AppendPathTest(w.now, nil, w.leader())
 		w.fromReplica(w.leader(), (&wire.PathReport{Sound: true}).Append(nil))
 		w.core.Tick(w.now)
 	}

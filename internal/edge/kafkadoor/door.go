@@ -95,9 +95,7 @@ func (d *Door) Serve(ctx context.Context, acceptor *accept.Acceptor, l *net.TCPL
 
 func (d *Door) tick(ctx context.Context) {
 	var nudgeAt []time.Duration
-	var formats formatWatch
 	for layout := d.groups.Now(); pause(ctx, tickInterval); {
-		switched := formats.switched(d.groups.Now())
 		outage := d.outage()
 		now := d.lock()
 		d.coordinator.SetOutage(now, outage)
@@ -110,7 +108,7 @@ func (d *Door) tick(ctx context.Context) {
 			d.nudges.Add(1)
 		}
 		for _, key := range d.coordinator.Keys() {
-			if switched || d.coordinates(key) != 0 {
+			if d.coordinates(key) != 0 {
 				d.coordinator.Resign(key)
 			} else if nudge {
 				d.coordinator.Rebalance(now, key)
@@ -119,21 +117,6 @@ func (d *Door) tick(ctx context.Context) {
 		d.coordinator.Tick(now)
 		d.mu.Unlock()
 	}
-}
-
-// A formatWatch has the format in which each group was last seen. A new format may know
-// a consumer group's readers in another way, so at a switch the members join again and read their offsets.
-type formatWatch [wire.MaxGroups]wire.Format
-
-// switched reports whether a group has changed its format since the last call.
-func (w *formatWatch) switched(layout *groups.Layout) (switched bool) {
-	for index, g := range layout.Set {
-		g.Hub.Lock()
-		format := g.Hub.Core.Uplink.Format()
-		g.Hub.Unlock()
-		switched, w[index] = switched || w[index] != 0 && w[index] != format, format
-	}
-	return switched
 }
 
 // pause waits, and reports false if ctx ends first.

@@ -56,13 +56,9 @@ func (m *meter) read(now time.Duration) uint32 {
 	return m.rate
 }
 
-// AppendPathTest appends a test for a replica's link, unless one is under way. speaks is the newest format that the replica knows.
-func (u *Uplink) AppendPathTest(now time.Duration, frames []byte, replica int, speaks wire.Format) []byte {
+// AppendPathTest appends a test for a replica's link, unless one is under way.
+func (u *Uplink) AppendPathTest(now time.Duration, frames []byte, replica int) []byte {
 	p := &u.paths.to[replica]
-	if speaks < wire.Format7 {
-		*p = path{} // nothing could end a probation
-		return frames
-	}
 	if p.link.awaiting {
 		return frames
 	}
@@ -74,7 +70,7 @@ func (u *Uplink) AppendPathTest(now time.Duration, frames []byte, replica int, s
 // appendDueTest follows batches, since a host that is held up by sending those calls nothing else for their link.
 func (u *Uplink) appendDueTest(now time.Duration, frames []byte, replica int) []byte {
 	if l := &u.paths.to[replica].link; l.tests == 1 || l.tests > 1 && now-l.sentAt >= TestEvery {
-		return u.AppendPathTest(now, frames, replica, wire.Format7)
+		return u.AppendPathTest(now, frames, replica)
 	}
 	return frames
 }

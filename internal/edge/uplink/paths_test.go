@@ -44,7 +44,7 @@ func (c *course) step() {
 	c.paths.completed(&batch{frame: make([]byte, c.rate/steps)})
 	if c.now%TestEvery == 0 {
 		c.take(&c.rival)
-		if frame := wire.Frame(c.AppendPathTest(c.now, nil, 0, wire.Format7)); len(frame) > 0 {
+		if frame := wire.Frame(c.AppendPathTest(c.now, nil, 0)); len(frame) > 0 {
 			c.test, c.testAt = new(wire.PathTest), c.now
 			if err := c.test.Decode(frame.Body()); err != nil {
 				c.t.Fatal(err)
@@ -112,20 +112,10 @@ func TestAnEdgeDoesNotHoldItsOwnPauseAgainstThePath(t *testing.T) {
 	c.expect(TestEvery/2, AsGood)
 }
 
-func TestAReplicaThatKnowsNoTestsIsSentNoneAndIsNotOnProbation(t *testing.T) {
-	c := newCourse(t)
-	c.delay = time.Hour
-	c.expect(2*time.Second, Slower)
-	c.Down(0)
-	if frames := c.AppendPathTest(c.now, nil, 0, wire.Format6); len(frames) > 0 || c.Unfit(c.now, 0) {
-		t.Errorf("it is sent %d bytes; unfit: %t", len(frames), c.Unfit(c.now, 0))
-	}
-}
-
 func TestAPathFailsIfItsLinkEndsWhileBatchesHoldUpTheHost(t *testing.T) {
 	c := newCourse(t)
 	c.Down(0)
-	c.AppendPathTest(c.now, nil, 0, wire.Format7)
+	c.AppendPathTest(c.now, nil, 0)
 	c.take(&wire.PathReport{Answers: true})
 	for range 20 {
 		c.now += 100 * time.Millisecond

@@ -101,7 +101,7 @@ func (e *edgeHost) testPath(s *linkSet, replica int) {
 	if s != e.linkSet || l == nil || l.broken {
 		return
 	}
-	test := e.core.Uplink.AppendPathTest(e.proc.Now(), nil, replica, wire.LatestFormat)
+	test := e.core.Uplink.AppendPathTest(e.proc.Now(), nil, replica)
 	if len(test) > packetSize && e.blockedFrom == e.w.machinesOf(s.number)[replica] && !e.w.healed {
 		l.jam()
 	}

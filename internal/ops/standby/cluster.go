@@ -20,6 +20,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/ops/salvage"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/past"
 )
 
@@ -262,7 +263,9 @@ func (c *Cluster) Problem(n *Node) string {
 		return "unreachable: " + n.Error
 	case n.Grafted != nil:
 		return "STOPPED following, for a promotion that is unfinished"
-	case n.newest() < c.format():
+	case n.Newest < wire.OldestFormat:
+		return "it runs " + wire.TooOld + ", so upgrade it"
+	case n.Newest < c.format():
 		return fmt.Sprintf("its release cannot read the log's format %d, so upgrade it", c.format())
 	case n.Trouble != "":
 		return fmt.Sprintf("failing: %q", n.Trouble)

@@ -29,6 +29,7 @@ func TestAStandbyFallsBehindWhenItsBackupStopsThoughTheClustersDateWasAhead(t *t
 		}
 		expect := func(when string, ready bool) {
 			n := &Node{Standing: replica.stand(), isReplica: true}
+			n.Newest = wire.LatestFormat // as each answer says
 			problem, behind := (&Cluster{Nodes: []*Node{n}}).Problem(n), replica.metrics(n.Standing)[1].Value
 			if (problem == "") != ready || (behind <= 30) != ready {
 				t.Errorf("%s it is %v s behind, and its problem is %q", when, behind, problem)
@@ -56,7 +57,7 @@ func TestAFailingNodeIsNotTakenToBePromoted(t *testing.T) {
 }
 
 func TestAReleaseIsJudgedByWhatItsNodeSays(t *testing.T) {
-	const lost = "there is no backup in /b"
+	const lost, last = "there is no backup in /b", wire.OldestFormat
 	today := Standing{Newest: wire.LatestFormat, Head: vsr.Header{Format: uint8(wire.LatestFormat)}, Trouble: lost}
 	behind := vsr.Header{Format: uint8(wire.OldestFormat)}
 	for name, c := range map[string]struct {
@@ -64,15 +65,16 @@ func TestAReleaseIsJudgedByWhatItsNodeSays(t *testing.T) {
 		refused       bool
 	}{
 		"both are of today, and the store is lost": {today, today, false},
-		"one is old, and the store is lost":        {today, Standing{Head: behind, Trouble: lost}, true},
-		"an old edge":                              {today, Standing{Ready: true}, true},
-		"an old edge before the switch":            {Standing{Newest: wire.LatestFormat, Head: behind, Trouble: lost}, Standing{Ready: true}, false},
-		"old replicas have read all":               {Standing{Head: behind}, Standing{Head: behind}, false},
-		"old replicas have stopped":                {Standing{Head: behind}, Standing{Head: behind, Trouble: "any words"}, true},
+		"one is old, and the store is lost":        {today, Standing{Newest: last, Head: behind, Trouble: lost}, true},
+		"an old edge":                              {today, Standing{Newest: last, Ready: true}, true},
+		"an old edge before the switch":            {Standing{Newest: wire.LatestFormat, Head: behind, Trouble: lost}, Standing{Newest: last, Ready: true}, false},
+		"old replicas have read all":               {Standing{Newest: last, Head: behind}, Standing{Newest: last, Head: behind}, false},
+		"old replicas have stopped":                {Standing{Newest: last, Head: behind}, Standing{Newest: last, Head: behind, Outpaced: true}, true},
+		"an edge that is too old":                  {Standing{Newest: last, Head: behind}, Standing{Ready: true}, true},
 		"the backup is of a later release":         {today, Standing{Newest: wire.LatestFormat, Outpaced: true}, true},
 	} {
 		cluster := &Cluster{Nodes: []*Node{{Standing: c.first}, {Standing: c.second}}}
-		if err := errors.Join(cluster.checkFormats(), cluster.checkBackupIsRead()); (err != nil) != c.refused {
+		if err := errors.Join(cluster.checkReleases(), cluster.checkFormats(), cluster.checkBackupIsRead()); (err != nil) != c.refused {
 			t.Errorf("%s: %v", name, err)
 		}
 	}

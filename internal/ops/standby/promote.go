@@ -37,7 +37,7 @@ type decision struct {
 // the others or after a crash. It needs most of each group's replicas, and the data of one.
 func (c *Cluster) Promote(ctx context.Context, parent config.Cluster, replace bool) (groups []salvage.Restored, err error) {
 	c.Inspect(ctx)
-	if err := c.checkReleases(ctx); err != nil {
+	if err := c.checkReleases(); err != nil {
 		return nil, err
 	}
 	if c.afresh = c.noneStarted(); c.afresh && c.mark.Decided != nil {

@@ -1,8 +1,6 @@
 package standby
 
 import (
-	"context"
-	"errors"
 	"fmt"
 
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -10,22 +8,15 @@ import (
 
 // This file keeps a standby from being promoted with a node whose release could not serve its log.
 
-// checkReleases refuses a standby with a replica that is too old to be promoted safely. Such a one has no pathRead,
-// while a later one objects at once to the wrong kind of order.
-func (c *Cluster) checkReleases(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, holdTimeout)
-	defer cancel()
-	for group := range c.folder.GroupCount() {
-		for _, n := range those(c.replicasOf(group), waiting) {
-			if errors.Is(n.ask(ctx, pathRead, inquiry{}, new(excerpt)), errWaiting) {
-				return fmt.Errorf("nothing was promoted: %s runs %s; upgrade the standby's nodes, and run this again", n.Name, wire.TooOld)
-			}
+// checkReleases refuses a standby with a node that this release does not work beside.
+func (c *Cluster) checkReleases() error {
+	for _, n := range those(c.Nodes, waiting) {
+		if n.Newest < wire.OldestFormat {
+			return fmt.Errorf("nothing was promoted: %s runs %s; upgrade the standby's nodes, and run this again", n.Name, wire.TooOld)
 		}
 	}
 	return nil
 }
-
-func (n *Node) newest() wire.Format { return max(n.Newest, wire.OldestFormat) }
 
 // format returns the highest that any group's log has, by the replicas' last answers and the seams that were decided on.
 func (c *Cluster) format() (format wire.Format) {
@@ -46,7 +37,7 @@ func (c *Cluster) format() (format wire.Format) {
 func (c *Cluster) checkFormats() error {
 	format := c.format()
 	for _, n := range those(c.Nodes, waiting) {
-		if n.newest() < format {
+		if n.Newest < format {
 			return fmt.Errorf("the log is in format %d, which the release on %s cannot read; upgrade it or stop it, and run this again", format, n.Name)
 		}
 	}
@@ -54,10 +45,9 @@ func (c *Cluster) checkFormats() error {
 }
 
 // checkBackupIsRead fails if a later release might find more writes in the backup than a replica has.
-// One of 0.6.0 does not say whether that is why it has stopped.
 func (c *Cluster) checkBackupIsRead() error {
 	for _, n := range those(c.Nodes, waiting) {
-		if n.Outpaced || n.Newest == 0 && n.Trouble != "" {
+		if n.Outpaced {
 			return fmt.Errorf("the backup may have later writes, which the release on %s cannot read (%q); upgrade it or stop it, and run this again", n.Name, n.Trouble)
 		}
 	}

@@ -88,7 +88,7 @@ type Standing struct {
 	Outgrown bool   `json:"outgrown,omitempty"`
 	Grafted  *Graft `json:"-"`
 
-	// Newest is the highest format that the node's release reads. Release 0.6.0 leaves it out.
+	// Newest is the highest format that the node's release reads. Releases before 0.7.0 leave it out.
 	Newest wire.Format `json:"-"`
 	// Outpaced says that its Trouble is a backup which only a later release can read.
 	Outpaced bool `json:"-"`

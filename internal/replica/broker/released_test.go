@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"corvale.example/harrowgate/internal/lab/releases"
@@ -39,7 +40,7 @@ func TestAReleasesLogsGiveItsState(t *testing.T) {
 	source.Shell(t, `cp "$1" internal/lab/sim/record.go
 		sed -i.old 's/o.reference.Apply(e, parts)/applyAndRecord(o.reference, e, parts)/' internal/lab/sim/oracle.go`, recorder)
 	simulator := source.Build(t, "harrowgate-sim")
-	for _, theme := range []string{"mqtt", "commands", "readers", "kafka", "split", "gateways", "growth", "upgrade", "full-disk,mqtt", "salvage"} {
+	for _, theme := range []string{"mqtt", "commands", "readers", "kafka", "split", "gateways", "growth", "upgrade", "full-disk,mqtt", "salvage", "archive", "healing", "fences", "receipts"} {
 		t.Run(theme, func(t *testing.T) {
 			t.Parallel()
 			steps, sent, err := os.Pipe()
@@ -48,6 +49,8 @@ func TestAReleasesLogsGiveItsState(t *testing.T) {
 			}
 			defer func() { _ = steps.Close() }()
 			run := exec.CommandContext(t.Context(), simulator, "-focus", theme, "-seeds", fmt.Sprint(*releasedSeeds))
+			var report strings.Builder
+			run.Stdout = &report
 			run.ExtraFiles, run.Env = []*os.File{sent}, append(os.Environ(), "GOMAXPROCS=1")
 			if err := errors.Join(run.Start(), sent.Close()); err != nil {
 				t.Fatal(err)
@@ -55,8 +58,9 @@ func TestAReleasesLogsGiveItsState(t *testing.T) {
 			if compared := replayReleased(t, gob.NewDecoder(bufio.NewReader(steps))); compared == 0 {
 				t.Error("no checkpoint was compared")
 			}
-			if err := run.Wait(); err != nil {
-				t.Error("the release's simulator:", err)
+			// A seed that the release's own oracle fails has still made a log that this build must apply alike.
+			if err := run.Wait(); !strings.Contains(report.String(), fmt.Sprint(*releasedSeeds, " seeds from 1,")) {
+				t.Errorf("the release's simulator did not run to its end: %v\n%s", err, &report)
 			}
 		})
 	}

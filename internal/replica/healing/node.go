@@ -3,7 +3,6 @@ package healing
 import (
 	"encoding/json"
 
-	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica"
 	"corvale.example/harrowgate/internal/replica/broker"
@@ -30,7 +29,7 @@ func (l NodeLog) Directory() directory.Directory {
 // View implements Log.
 func (l NodeLog) View() View {
 	status := l.Node.Status()
-	v := View{Self: l.Index, Leads: status.IsPrimary && l.Node.Format().Has(rule.Spares), Date: l.Node.Date(), Changing: l.Node.Lineups().Next.Number != 0}
+	v := View{Self: l.Index, Leads: status.IsPrimary && l.Node.Format() >= wire.OldestFormat, Date: l.Node.Date(), Changing: l.Node.Lineups().Next.Number != 0}
 	v.Governed, v.Bytes, v.Format = status.Primary >= 0, min(status.DiskUsed, l.Budget), l.Node.Format()
 	for i, peer := range status.Peers {
 		m := l.Locate(i)

@@ -16,7 +16,6 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
-	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica"
 	"corvale.example/harrowgate/internal/replica/archived"
@@ -78,7 +77,7 @@ func (b backend) Pulse(ctx context.Context, q admin.PulseQuery) (p admin.Pulse, 
 		}
 	}
 	secretKey := replica.BackupSecrets.Key(strconv.Itoa(b.config.Group().Index))
-	if known.Get(secretKey).Value == "" && p.Format.Has(rule.BackupSecret) && !full { // the next query tries again
+	if known.Get(secretKey).Value == "" && !full { // the next query tries again
 		_ = b.commitSoon(ctx, broker.AppendAdopt(nil, []directory.Fact{{Key: secretKey, Value: rand.Text(), Stamp: 1}}, nil))
 	}
 	if q.Offer != nil {

@@ -38,15 +38,15 @@ type Health interface {
 type Note struct {
 	Flags   [3]bool
 	Numbers [4]uint64
-	// TableMemory is the bytes that the sender's tables may take, or 0. It is sent from version 5 on.
+	// TableMemory is the bytes that the sender's tables may take, or 0.
 	TableMemory int64
-	// Unchecked says that the sender has yet to verify some of its log. It is sent from version 5 on.
+	// Unchecked says that the sender has yet to verify some of its log.
 	Unchecked bool
-	// LinkQueue is how long messages wait at the sender's own link, or 0 if that is not known. It is sent from version 5 on.
+	// LinkQueue is how long messages wait at the sender's own link, or 0 if that is not known.
 	LinkQueue time.Duration
-	// Applying is for how much of each second the sender has lately been applying entries. It is sent from version 5 on.
+	// Applying is for how much of each second the sender has lately been applying entries.
 	Applying time.Duration
-	// Vouches is a hash of the name of the archive's next volume, once the sender has read its head from the store. It is sent from version 7 on.
+	// Vouches is a hash of the name of the archive's next volume, once the sender has read its head from the store.
 	Vouches uint64
 }
 
