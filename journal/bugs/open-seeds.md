@@ -12,3 +12,7 @@ In seed 840129734 at `aa791f6d` a new lineup never takes over. One of its replic
 The run has a size limit on retention, and disks that were wiped or put back. The old replicas go on committing. The cause is not traced.
 
 Seed 840137330 at `aa791f6d` never commits a command of its own set-up. Sites are lost from the start of a run, and that ends only after the set-up, so the trace has faults for all of its two minutes. We take it for a mistake of the harness, which demands progress before it has healed anything. It is not mended.
+
+## A fence that only the candidate has
+
+`harrowgate-sim -focus gateways -replay 1` fails at `4935ae46`: "kept op 18, which has a deadline, though its voters knew that it was never committed". Op 19, which was not committed either, fences replicas 1 and 3. The candidate has that entry, so it does not count those two as witnesses. The oracle means to leave fenced voters out too, but goes only by the rosters in members' votes, and the candidate's own vote is sent to nobody. So this looks like a gap in the oracle. Neither has been changed.
