@@ -70,12 +70,32 @@ type Backup struct {
 	RecentGap bool  `json:"recent_gap,omitempty"`
 }
 
-// At returns the report as it stands at a time. The backup began at one earlier time, and was last heard at another.
-func (b Backup) At(now, began, heard time.Time) Backup {
+// A HeardBackup is a replica's record of a backup's reports. Its own times are readings of a clock that is never set, since the date can fall.
+type HeardBackup struct {
+	report Backup
+	heard  time.Time
+	gained time.Time // when it first had this CaughtUp
+}
+
+// Then returns the record after a further report.
+func (h HeardBackup) Then(report Backup, now time.Time) HeardBackup {
+	if h.heard.IsZero() || !report.CaughtUp.Equal(h.report.CaughtUp) {
+		h.gained = now
+	}
+	return HeardBackup{report, now, h.gained}
+}
+
+// At returns the report as it stands now, at a date of the cluster. The backup began at an earlier date.
+func (h HeardBackup) At(now, date, began time.Time) Backup {
+	b := h.report
 	if !b.CaughtUp.IsZero() {
 		began = b.CaughtUp
 	}
-	b.BehindMS, b.Silent, b.RecentGap = max(0, now.Sub(began).Milliseconds()), now.Sub(heard) > BackupLate, now.Sub(b.GapTo) < gapNews
+	behind := max(0, date.Sub(began))
+	if !h.heard.IsZero() {
+		behind = max(behind, now.Sub(h.gained))
+	}
+	b.BehindMS, b.Silent, b.RecentGap = behind.Milliseconds(), now.Sub(h.heard) > BackupLate, date.Sub(b.GapTo) < gapNews
 	return b
 }
 

@@ -33,11 +33,12 @@ const (
 )
 
 // backupReports has what each expected backup last told this replica.
-type backupReports struct{ sync.Map } // of backupReport, by destination
+type backupReports struct{ sync.Map } // of admin.HeardBackup, by destination
 
-type backupReport struct {
-	admin.Backup
-	heard time.Time
+func (r *backupReports) of(to string) admin.HeardBackup {
+	stored, _ := r.Load(to)
+	heard, _ := stored.(admin.HeardBackup)
+	return heard
 }
 
 var _ admin.BackupBackend = backend{}
@@ -57,7 +58,7 @@ func (b backend) Pulse(ctx context.Context, q admin.PulseQuery) (p admin.Pulse, 
 		known, full, p.Format = state.Shared().Directory, state.Admission().Full, state.Format()
 	})
 	if r := q.Report; notPrimary != nil && r != nil && known.Get(b.backupKey(r.To)).Value != "" {
-		b.keepReport(*r, p.Date)
+		b.keepReport(*r)
 	}
 	if err = cmp.Or(notPrimary, err); err != nil {
 		return p, operatorError(err)
@@ -72,7 +73,7 @@ func (b backend) Pulse(ctx context.Context, q admin.PulseQuery) (p admin.Pulse, 
 	if r := q.Report; r != nil {
 		fact := known.Get(b.backupKey(r.To))
 		if fact.Key = b.backupKey(r.To); fact.Value == r.To || b.expectBackup(ctx, fact, r.To, p.Date) == nil {
-			b.keepReport(*r, p.Date)
+			b.keepReport(*r)
 			b.enter(func() { b.node.NoteBackedUp(r.To, r.Copied) })
 		}
 	}
@@ -144,9 +145,9 @@ func (b backend) revokeAgain(ctx context.Context, revocations []wire.Revocation)
 	return err
 }
 
-func (b backend) keepReport(r admin.Backup, heard time.Time) {
+func (b backend) keepReport(r admin.Backup) {
 	r.Trouble = r.Trouble[:min(len(r.Trouble), maxTrouble)]
-	b.backups.Store(r.To, backupReport{r, heard})
+	b.backups.Store(r.To, b.backups.of(r.To).Then(r, time.Now()))
 }
 
 // confirmLead fails unless the replica still leads. One that has been replaced would say that the group has committed nothing since.
@@ -205,9 +206,8 @@ func (b backend) describeBackups(s *admin.Status) {
 		return
 	}
 	for _, f := range facts {
-		heard, _ := b.backups.Load(f.Value)
-		report, _ := heard.(backupReport)
+		report := b.backups.of(f.Value).At(time.Now(), now, time.UnixMilli(int64(f.Stamp)))
 		report.To = f.Value
-		s.Backups = append(s.Backups, report.At(now, time.UnixMilli(int64(f.Stamp)), report.heard))
+		s.Backups = append(s.Backups, report)
 	}
 }
