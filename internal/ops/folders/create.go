@@ -125,8 +125,12 @@ func populate(c config.Cluster, authority *pki.Authority, register []byte) error
 	if err != nil {
 		return err
 	}
+	revoked := RevokedMembers{}
+	for group := range c.GroupCount() {
+		revoked.Join(revokedIn(c, c.Place(group, 0)))
+	}
 	for _, name := range Members(c) {
-		if _, err := Renew(c, authority, name); err != nil {
+		if _, err := RenewAfter(c, authority, name, revoked[name]); err != nil {
 			return err
 		}
 	}

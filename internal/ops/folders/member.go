@@ -62,6 +62,12 @@ func dateAfter(moved uint64, now time.Time) (uint64, error) {
 // Renew gives one of [Cluster.Members] a new key and certificate. The old
 // certificate stays valid until it expires or is revoked.
 func Renew(c config.Cluster, authority *pki.Authority, name string) (*pki.Credential, error) {
+	return RenewAfter(c, authority, name, ownRevocation(c, name))
+}
+
+// RenewAfter is Renew for a name whose certificates are refused before a time. If this machine's clock has not
+// reached that time, the certificate has just that date, so that the name's next revocation covers it.
+func RenewAfter(c config.Cluster, authority *pki.Authority, name string, revokedBefore uint64) (*pki.Credential, error) {
 	members := members(c)
 	at := slices.IndexFunc(members, func(m member) bool { return m.name == name })
 	if at < 0 {
@@ -86,6 +92,9 @@ func Renew(c config.Cluster, authority *pki.Authority, name string) (*pki.Creden
 		if id.Replaces, err = Replaces(c); err != nil {
 			return nil, err
 		}
+	}
+	if revokedBefore > max(id.Issued, uint64(time.Now().UnixNano())) {
+		id.Issued = revokedBefore
 	}
 	credential, err := authority.Issue(id, hosts...)
 	if err != nil {

@@ -55,7 +55,7 @@ func ReplaceReplica(c *config.Cluster, index int, host string) (*pki.Credential,
 
 func remakeReplica(c *config.Cluster, index int, host string, copyRate config.Size) (*pki.Credential, error) {
 	authority, err := c.Authority()
-	if err != nil {
+	if err = errors.Join(err, checkSupersedes(*c, index)); err != nil {
 		return nil, err
 	}
 	next := *c

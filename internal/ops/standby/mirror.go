@@ -19,6 +19,7 @@ import (
 	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/ops/salvage"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/blocklist"
@@ -357,12 +358,12 @@ func (m *mirror) graft(ctx context.Context, order graftOrder) error {
 		}
 		order.Seam.Parent, order.Seam.Random = m.mark.History, rand.NewPCG(order.Seed, 0).Uint64
 		report, inForce, err := m.rebuild.Graft(order.Seam)
-		grafted := m.mark
-		grafted.Grafted = &Graft{salvage.Restored{Group: order.Seam.Group, Time: m.rebuild.Through, Report: report}, report.Began, report.Shared, report.Head, order.Attempt}
 		m.revoked.Add(inForce)
 		for _, r := range order.Seam.Revocations {
 			m.revoked.Add([]wire.Revocation{{Key: wire.KeyOf(r.Name), IssuedBefore: r.Applied}})
 		}
+		grafted, restored := m.mark, salvage.Restored{Group: order.Seam.Group, Time: m.rebuild.Through, Report: report}
+		grafted.Grafted = &Graft{restored, report.Began, report.Shared, report.Head, order.Attempt, folders.RevokedAmong(m.revoked, order.Members)}
 		if err = errors.Join(err, m.close(), m.revoked.Save()); err == nil {
 			err = grafted.save(m.config.Dir)
 		}

@@ -258,7 +258,7 @@ func (c *Cluster) graft(ctx context.Context, promotion salvage.Promotion, group 
 	}
 	if leader.Grafted == nil {
 		level(ctx, leader, replicas, c.majority(group))
-		order := graftOrder{leader.Head, seam, rand.Uint64(), c.mark.Attempt}
+		order := graftOrder{leader.Head, seam, rand.Uint64(), c.mark.Attempt, folders.Members(c.folder)}
 		askAll(ctx, orderTimeout, replicas, pathGraft, func(*Node) any { return order })
 	}
 	done := those(replicas, func(n *Node) bool { return n.Grafted != nil })

@@ -41,8 +41,9 @@ type inquiry struct {
 type graftOrder struct {
 	After   vsr.Header
 	Seam    salvage.Seam
-	Seed    uint64 // for Seam.Random
-	Attempt string // as in the operator's mark
+	Seed    uint64   // for Seam.Random
+	Attempt string   // as in the operator's mark
+	Members []string // see Graft.Revoked
 }
 
 // A startOrder ends a node's wait.

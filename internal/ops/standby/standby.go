@@ -66,6 +66,8 @@ type Graft struct {
 	SeamHead   vsr.Header
 	// Attempt is that of the folder which ordered it.
 	Attempt string `json:",omitempty"`
+	// Revoked is what the new cluster inherits for its own members' names.
+	Revoked folders.RevokedMembers `json:",omitempty"`
 }
 
 func (g Graft) restored() salvage.Restored {

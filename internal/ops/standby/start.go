@@ -141,8 +141,12 @@ func (c *Cluster) prepareOrders() error {
 	if err != nil {
 		return err
 	}
+	revoked := folders.RevokedMembers{}
+	for _, graft := range d.Groups {
+		revoked.Join(graft.Revoked)
+	}
 	for _, n := range those(c.Nodes, waiting) {
-		credential, err := folders.Renew(c.folder, authority, n.Name)
+		credential, err := folders.RenewAfter(c.folder, authority, n.Name, revoked[n.Name])
 		if err != nil {
 			return err
 		}
@@ -151,7 +155,7 @@ func (c *Cluster) prepareOrders() error {
 			n.order.OlderVisitor, _ = os.ReadFile(filepath.Join(n.dir, config.OlderVisitorFile)) // few have one
 		}
 	}
-	_, err = folders.Renew(c.folder, authority, pki.AdminName)
+	_, err = folders.RenewAfter(c.folder, authority, pki.AdminName, revoked[pki.AdminName])
 	return err
 }
 

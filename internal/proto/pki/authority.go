@@ -201,6 +201,9 @@ func (a *Authority) certify(key crypto.PublicKey, lifetime time.Duration, id Ide
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
+	if now := time.Now(); id.Role == RoleReplica && now.Before(began) { // it is dated after a revocation that fast clocks made
+		template.NotBefore = now.Add(-backdate)
+	}
 	if id.Role.serves() && id.Name != VisitorName {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 		template.DNSNames = []string{id.Role.ServerName()}
