@@ -206,10 +206,10 @@ func TestASplitUnderWrongClocksIsInJustTheLaterRestores(t *testing.T) {
 		}
 		w.writer = w.newWriter(w.store, backup.Settings{Keep: 24 * time.Hour})
 		before := pass()
-		w.now = w.now.Add(wrong)
+		w.stepClocks(wrong)
 		w.split(0)
 		pass()
-		w.now = w.now.Add(-wrong)
+		w.stepClocks(-wrong)
 		after := pass()
 		all := w.writer.Catalog()
 		if plans, err := all.Plans(before); err != nil || len(plans) != 2 || !all.Times().Has(before) {

@@ -368,7 +368,7 @@ func (c *Copier) extend(ctx context.Context, t *term, pulse *admin.Pulse) error 
 	}
 	t.look(func(all *catalog.Catalog) { chain = *all.Newest(c.group) })
 	if err == nil && chain.Head == vsr.Op(pulse.Op) && pulse.Date.Sub(chain.Through) >= 2*markAfter {
-		t.change(func(all *catalog.Catalog) { all.Newest(c.group).Quiet = pulse.Date })
+		t.change(func(all *catalog.Catalog) { all.NoteQuiet(c.group, pulse.Date) })
 	}
 	return err
 }

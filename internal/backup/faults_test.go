@@ -186,7 +186,7 @@ func (w *world) split(index int) {
 	g.write(0)
 	w.now = w.now.Add(time.Second) // or a millisecond that has been offered would come to need the child
 	g.write(0)
-	child := &group{w: w, history: g.branch(g.head()), checkpoint: g.checkpoint, lineup: g.lineup + 1}
+	child := &group{w: w, history: g.branch(g.head()), checkpoint: g.checkpoint, lineup: g.lineup + 1, leads: g.leads}
 	w.splits = cmp.Or(w.splits, &wire.Map{Roots: 2}).With(wire.GroupSplit{Parent: index, At: g.log[g.head()].Last, ID: child.id})
 	w.born[len(w.groups)], w.groups = w.now, append(w.groups, child)
 }

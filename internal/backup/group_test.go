@@ -72,11 +72,30 @@ func (g *group) branch(op vsr.Op) *history {
 
 func (g *group) add(skip wire.Commit, entry []byte, needs vsr.Op) {
 	last := g.log[g.head()]
-	h := vsr.Header{Parent: last.Sum, Op: last.Op + 1, Last: last.Last + skip + 1, Numbers: 1, Kind: vsr.KindBatch, Format: uint8(wire.Format5), Clock: uint64(g.w.now.UnixMilli())}
+	h := vsr.Header{Parent: last.Sum, Op: last.Op + 1, Last: last.Last + skip + 1, Numbers: 1, Kind: vsr.KindBatch, Format: uint8(wire.Format5), Clock: uint64(g.w.now.UnixMilli() + g.lead())}
 	if g.firstRelease {
 		h.Format, h.Clock = uint8(wire.Format1), 0
 	}
 	g.log, g.needs = append(g.log, vsr.Seal(h, entry)), append(g.needs, max(needs, g.needs[last.Op]))
+}
+
+// lead returns how many milliseconds the clock is ahead of the date.
+func (g *group) lead() int64 {
+	if len(g.leads) == 0 {
+		return 0
+	}
+	return g.leads[len(g.leads)-1].Millis
+}
+
+// stepClocks sets the date of every group.
+func (w *world) stepClocks(by time.Duration) {
+	w.now = w.now.Add(by)
+	for _, g := range w.groups {
+		if len(g.leads) == 0 {
+			g.leads = dates.Leads{{}}
+		}
+		g.leads = append(slices.Clip(g.leads), dates.LeadAfter{After: g.log[g.head()].Last, Millis: g.lead() - by.Milliseconds()})
+	}
 }
 
 func (g *group) write(needs vsr.Op) {

@@ -175,7 +175,7 @@ func (a *Archive) findStretches(ctx context.Context, all *catalog.Catalog, group
 	logs := all.Logs(group)
 	for i, chains := range logs { // the oldest is best, as for a restore
 		last := chains[len(chains)-1]
-		if !last.Restorable() || until.After(last.Through) || until.IsZero() && i < len(logs)-1 || since.IsZero() && i > 0 {
+		if !last.Restorable() || !until.IsZero() && !last.Reached().Has(until) || until.IsZero() && i < len(logs)-1 || since.IsZero() && i > 0 {
 			continue
 		}
 		wanted := catalog.Span{From: since, Through: cmp.Or(until, last.Through)}

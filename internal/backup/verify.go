@@ -20,7 +20,7 @@ type Verdict struct {
 	Cluster string   `json:"cluster"`
 	Bytes   int64    `json:"bytes"`
 	Faults  []string `json:"faults"` // each names an object that is missing or damaged
-	// Unfinished says why there is no time to restore, or why the newest needs another store, if damage is not the reason.
+	// Unfinished says why there is no time to restore or the present one is lacking, or why the newest needs another store, if damage is not the reason.
 	Unfinished string `json:"unfinished,omitempty"`
 	// Times are those that the whole cluster can be restored to, and Groups those of each group.
 	Times  catalog.Spans   `json:"times"`
@@ -196,10 +196,10 @@ func (v *Verdict) conclude(all, whole *catalog.Catalog) {
 		v.Unfinished = err.Error()
 	} else if len(v.Times) == 0 && len(v.Faults) == 0 && v.Unfinished == "" {
 		v.Unfinished = `the groups' copies have no time in common, so only a restore without --until can use them; run "harrowgate backup" again`
-		for group := range all.Groups {
-			if _, err := all.SetBack(group); err != nil {
-				v.Unfinished = err.Error()
-			}
+	}
+	for group := range all.Groups {
+		if _, err := all.SetBack(group); err != nil {
+			v.Unfinished = err.Error()
 		}
 	}
 }

@@ -104,8 +104,14 @@ type Chain struct {
 	Commit  wire.Commit  `json:"commit"`           // the last commit number
 	Through time.Time    `json:"through,omitzero"` // the time of the last entry that has one
 	Leads   broker.Leads `json:"leads,omitempty"`
-	// Quiet is a time by which the group had committed nothing after Head. It dates a log that is too full for a further entry.
-	Quiet time.Time `json:"quiet,omitzero"`
+	// Quiet is a time by which the group had committed nothing after the entry QuietAfter. It dates a log that is too full for a further entry.
+	// A catalog of 0.7.0 lacks QuietAfter, and keeps Quiet when later entries come.
+	Quiet      time.Time `json:"quiet,omitzero"`
+	QuietAfter vsr.Op    `json:"quiet_after,omitempty"`
+	// Jumped has the times that the clocks were lately set forward over. If they are now fast, those are yet to come.
+	Jumped Spans `json:"jumped,omitempty"`
+	// InSeam says that Through is the date of a salvage's seam.
+	InSeam bool `json:"in_seam,omitempty"`
 	// Undone has the times that this log passes over because the group went back in time. Only an earlier chain can restore them.
 	Undone Spans  `json:"undone,omitempty"`
 	Rises  []Rise `json:"rises,omitempty"` // oldest first
@@ -264,6 +270,12 @@ func (c *Catalog) Learn(lineup int, m *wire.Map) {
 	}
 }
 
+// NoteQuiet says that a group had committed nothing after its newest chain by a time.
+func (c *Catalog) NoteQuiet(group int, until time.Time) {
+	ch := c.Newest(group)
+	ch.Quiet, ch.QuietAfter = until, ch.Head
+}
+
 // Extend adds entries that have been stored to a group's newest chain. The leads date them.
 func (c *Catalog) Extend(group int, leads broker.Leads, steps []Step) {
 	ch := c.Newest(group)
@@ -327,7 +339,7 @@ func (ch *Chain) LeadsTo(history [16]byte, op vsr.Op, commit wire.Commit) bool {
 
 // End returns the last time at which the chain is known to have all that the group had committed.
 func (ch *Chain) End() time.Time {
-	if ch.Quiet.After(ch.Through) {
+	if ch.Quiet.After(ch.Through) && (ch.QuietAfter != 0 || len(ch.Rises) < 2) { // only a fall of the date leaves an outdated one ahead
 		return ch.Quiet
 	}
 	return ch.Through

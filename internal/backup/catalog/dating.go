@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/rule"
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -34,7 +36,19 @@ func (c *Catalog) date(ch *Chain, h *Step) bool {
 	if !ch.Through.IsZero() && (h.Seam || slices.ContainsFunc(c.Chains, endsBetween)) {
 		ch.Undone = ch.Undone.With(Span{ch.Through.Add(time.Millisecond), date.Add(-time.Millisecond)})
 	}
-	ch.noteRise(h.Op, date)
+	forward := ch.Leads.Step(&h.Header)
+	// A seam has its survivor's date, so the lost time lasts until the new history's first primary dates an entry.
+	// A seam of 0.7.0 has a later date. If the count of the clock was kept, the lost time has ended with that.
+	if ch.InSeam && !date.Equal(ch.Through) {
+		before := ch.Through.Add(-time.Millisecond)
+		followsAtOnce := !ch.Undone.Has(before) && slices.ContainsFunc(ch.Rises, func(r Rise) bool { return r.Dates.Has(before) })
+		if ch.InSeam = false; forward != 0 || followsAtOnce {
+			ch.Undone = ch.Undone.With(Span{ch.Through.Add(time.Millisecond), date.Add(-time.Millisecond)})
+		}
+	}
+	ch.noteJump(date, forward)
+	ch.noteRise(h.Op, date, forward.Abs() >= leastLeap || !wire.Format(h.Format).Has(rule.ClockLead))
+	ch.InSeam, ch.Quiet = ch.InSeam || h.Seam, time.Time{}
 	if ch.Through = date; ch.Confirmed.IsZero() {
 		ch.Confirmed = date
 	}
@@ -57,14 +71,14 @@ func (c *Catalog) Reread(ch *Chain) *Rereading {
 // Add takes the next entry that could be read.
 func (r *Rereading) Add(h Step) {
 	if h.Op != r.read.Head+1 {
-		r.read.Through = time.Time{}
+		r.read.Through, r.read.InSeam = time.Time{}, false
 	}
-	undone, first := len(r.read.Undone), r.read.Through.IsZero()
+	undone, first := r.read.Undone, r.read.Through.IsZero()
 	if r.read.Head = h.Op; !r.catalog.date(&r.read, &h) {
 		return
 	}
-	if len(r.read.Undone) > undone {
-		r.chain.Undone = r.chain.Undone.With(r.read.Undone[undone])
+	if !slices.Equal(undone, r.read.Undone) {
+		r.chain.Undone = r.chain.Undone.withAll(r.read.Undone)
 	}
 	for i := 0; first && i < len(r.chain.Bases); i++ {
 		if b := r.chain.Bases[i]; b.From.UnixMilli() == 0 && h.Op >= b.Ready {

@@ -10,8 +10,11 @@ import (
 
 // times returns those that can be restored from a base.
 func (ch *Chain) times(o owners, b Base) Spans {
-	until, _ := ch.reach(b)
-	return ch.after(o, b, until).Without(ch.Undone).Without(b.lacking)
+	among := ch.Reached()
+	if until, whole := ch.reach(b); !whole {
+		among = among.Within(Spans{{Through: until}})
+	}
+	return ch.after(o, b, among).Without(ch.Undone).Without(b.lacking)
 }
 
 // Logs returns a group's chains, oldest first, in runs that are each one unbroken log. Damage makes a backup copy a log again.
@@ -30,14 +33,27 @@ func (c *Catalog) Logs(group int) (logs [][]*Chain) {
 // GroupTimes returns the times to which one group can be restored.
 func (c *Catalog) GroupTimes(group int) (spans Spans) {
 	for _, ch := range c.Of(group) {
-		owners, lacked := ch.owners(), c.Lacked(ch)
-		for _, b := range ch.Bases {
-			for _, span := range ch.times(owners, b).Without(lacked) {
-				spans = spans.With(span)
-			}
-		}
+		spans = spans.withAll(c.chainTimes(ch))
 	}
 	return spans
+}
+
+func (c *Catalog) chainTimes(ch *Chain) (spans Spans) {
+	owners := ch.owners()
+	for _, b := range ch.Bases {
+		spans = spans.withAll(ch.times(owners, b))
+	}
+	return spans.Without(c.Lacked(ch))
+}
+
+// unbroken returns times in which a hole is a part of the log that the chain lacks, and no step of the clocks.
+func (ch *Chain) unbroken(times Spans) Spans {
+	for _, jump := range ch.Jumped {
+		if times.Has(jump.From.Add(-time.Millisecond)) {
+			times = times.With(jump)
+		}
+	}
+	return times.Within(ch.untilEnd())
 }
 
 // Times returns those to which the whole cluster can be restored.
@@ -57,7 +73,7 @@ func (c *Catalog) Times() Spans {
 func (c *Catalog) LastStart() (last time.Time) {
 	for group := range c.Groups {
 		if ch := c.Newest(group); ch != nil && ch.Restorable() {
-			if times := ch.times(ch.owners(), ch.Bases[0]); len(times) > 0 && times[len(times)-1].From.After(last) {
+			if times := ch.unbroken(ch.times(ch.owners(), ch.Bases[0])); len(times) > 0 && times[len(times)-1].From.After(last) {
 				last = times[len(times)-1].From
 			}
 		}
@@ -76,7 +92,7 @@ func (c *Catalog) Overlap() bool {
 	return true
 }
 
-// SetBack reports that a group's copy has no time, because the group's date has fallen to before the copy began. It also returns by how much.
+// SetBack reports that a group's copy lacks the present time, because the group's date has fallen to before the copy began. It also returns by how much.
 func (c *Catalog) SetBack(group int) (time.Duration, error) {
 	ch := c.Newest(group)
 	if ch == nil || !ch.Restorable() {
@@ -119,7 +135,10 @@ func (c *Catalog) HasTimeBefore(child int) bool {
 
 // Gap returns the newest stretch of time that a group's copy lacks, after one that it has. Through is zero if it has yet to end.
 func (c *Catalog) Gap(group int) Span {
-	times := c.GroupTimes(group)
+	var times Spans
+	for _, ch := range c.Of(group) {
+		times = times.withAll(ch.unbroken(c.chainTimes(ch)))
+	}
 	if len(times) > 0 && (c.Map.SplitOf(group) == nil || c.Groups[group].Predates) {
 		for _, undone := range c.Of(group)[0].Undone { // the group had lost these before the backup began
 			if before := undone.From.Add(-time.Millisecond); times.Has(before) {
@@ -150,6 +169,8 @@ type Plan struct {
 	Rise Window
 	// Again says that a later rise has Until too.
 	Again bool
+	// MayRecur says that the date then fell, and that the copy ends before it was back at Until.
+	MayRecur bool
 }
 
 // PlansAfterFall is Plans for the last time that the date reached a time, after it had fallen. Only the operator can say that this one is meant.
@@ -157,11 +178,12 @@ func (c *Catalog) PlansAfterFall(until time.Time) (plans []Plan, _ error) {
 	for group := range c.Groups {
 		var plan Plan
 		ch := c.Newest(group)
-		if ch != nil && ch.lastRiseWith(until) > 0 && !ch.Undone.Has(until) && (c.Map.SplitOf(group) == nil || !c.HasTimeBefore(group) || ch.End().Before(c.Birth(group))) {
-			rise := ch.lastRiseWith(until)
-			plan = ch.plan(until, rise, func(b Base) bool {
-				return !b.From.IsZero() && (ch.riseOf(b) < rise || ch.riseOf(b) == rise && !b.From.After(until))
-			})
+		if ch != nil && (c.Map.SplitOf(group) == nil || !c.HasTimeBefore(group) || ch.End().Before(c.Birth(group))) {
+			if rise := ch.lastRiseWith(until); rise > 0 && (!ch.Undone.Has(until) || ch.fellInto(rise, until)) {
+				plan = ch.plan(until, rise, func(b Base) bool {
+					return !b.From.IsZero() && (ch.riseOf(b) < rise || ch.riseOf(b) == rise && !b.From.After(until))
+				})
+			}
 		}
 		if len(plan.Bases) == 0 {
 			return nil, fmt.Errorf("the backup does not show that group %d passed %s after its date fell", group, until.UTC().Format(TimeLayout))
@@ -227,7 +249,7 @@ func (c *Catalog) inherit(group int, until time.Time) (plan Plan, ok bool) {
 			plan, ok = c.Plan(group, before[len(before)-1].Through)
 		}
 		if plan.Until, plan.Split = until, split.At; until.IsZero() {
-			plan.Rise, plan.Again = Window{}, false
+			plan.Rise, plan.Again, plan.MayRecur = Window{}, false, false
 		}
 	}
 	return plan, ok
@@ -242,7 +264,7 @@ func (c *Catalog) Plan(group int, until time.Time) (Plan, bool) {
 	}
 	sound := (*Chain).times
 	// A restore then names the damaged object, or finds that somebody has put it back.
-	listed := func(ch *Chain, o owners, b Base) Spans { return ch.after(o, b, ch.End()) }
+	listed := func(ch *Chain, o owners, b Base) Spans { return ch.after(o, b, ch.Reached()) }
 	for _, times := range []func(*Chain, owners, Base) Spans{sound, listed} {
 		for _, ch := range c.Of(group) {
 			if c.Lacked(ch).Has(until) {
@@ -270,7 +292,7 @@ func (c *Catalog) furthest(group int) (plan Plan, ok bool) {
 func (ch *Chain) plan(until time.Time, rise int, serves func(Base) bool) Plan {
 	plan := Plan{Chain: ch, Until: until}
 	if !until.IsZero() {
-		plan.Rise, plan.Again = ch.window(rise), ch.lastRiseWith(until) > rise
+		plan.Rise, plan.Again, plan.MayRecur = ch.window(rise), ch.lastRiseWith(until) > rise, until.After(ch.End())
 	}
 	for _, b := range slices.Backward(ch.Bases) {
 		if serves(b) {

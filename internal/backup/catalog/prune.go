@@ -59,8 +59,8 @@ func (ch *Chain) neededBefore(base int, oldest time.Time) bool {
 	if o == nil {
 		return false
 	}
-	lacked := Spans{{oldest, never}}.Without(ch.after(o, ch.Bases[base], ch.End()))
-	return slices.ContainsFunc(ch.Bases[:base], func(b Base) bool { return len(ch.after(o, b, ch.End()).Within(lacked)) > 0 })
+	lacked := Spans{{oldest, never}}.Without(ch.after(o, ch.Bases[base], ch.untilEnd()))
+	return slices.ContainsFunc(ch.Bases[:base], func(b Base) bool { return len(ch.after(o, b, ch.untilEnd()).Within(lacked)) > 0 })
 }
 
 // thin drops a base whose neighbours are close together for their age. It keeps the first of each rise, the last two, and all of a damaged chain.

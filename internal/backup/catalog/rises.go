@@ -10,11 +10,14 @@ import (
 
 // The date falls when the replicas' clocks are set back, so a time can come more than once in a log.
 // A time then belongs to the first rise in which it really went by. If every rise leapt over it, it belongs to the shortest leap.
+//
+// A leap is a step of the date at which the lead changed: the clocks were set, or the cluster had lost count of the time.
+// Any other step is time that went by in an idle log, though a catalog of 0.7.0 has those as leaps too.
 
 const (
-	// leastLeap is the shortest step of the date that counts as a leap. A following backup has a quiet log dated more often.
+	// leastLeap is the shortest step of the date that counts as a leap.
 	leastLeap = 10 * time.Second
-	// maxLeaps bounds those that one rise remembers. It keeps the longest.
+	// maxLeaps bounds those that one rise remembers. It keeps the longest, and the newest.
 	maxLeaps = 8
 )
 
@@ -26,20 +29,20 @@ type Rise struct {
 
 func (r Rise) extent() Span { return Span{r.Dates[0].From, r.Dates[len(r.Dates)-1].Through} }
 
-// noteRise takes the date of the chain's next entry.
-func (ch *Chain) noteRise(op vsr.Op, date time.Time) {
+// noteRise takes the date of the chain's next entry, and whether the log lacks proof that the time since the last one went by.
+func (ch *Chain) noteRise(op vsr.Op, date time.Time, doubted bool) {
 	if n := len(ch.Rises); n == 0 || date.Before(ch.Rises[n-1].extent().Through) {
 		ch.Rises = append(ch.Rises, Rise{op, Spans{{date, date}}})
 		return
 	}
 	r := &ch.Rises[len(ch.Rises)-1]
 	r.Last = op
-	if last := &r.Dates[len(r.Dates)-1]; date.Sub(last.Through) < leastLeap {
+	if last := &r.Dates[len(r.Dates)-1]; !doubted || date.Sub(last.Through) < leastLeap {
 		last.Through = date
 		return
 	}
 	if r.Dates = append(r.Dates, Span{date, date}); len(r.Dates) > maxLeaps+1 {
-		shortest := slices.MinFunc(r.leaps(), func(a, b Span) int { return cmp.Compare(a.length(), b.length()) })
+		shortest := slices.MinFunc(r.leaps()[:maxLeaps], func(a, b Span) int { return cmp.Compare(a.length(), b.length()) })
 		r.Dates = r.Dates.With(shortest)
 	}
 }
@@ -61,18 +64,58 @@ func (ch *Chain) riseAt(op vsr.Op) (rise int) {
 	return rise
 }
 
-// lastRiseWith returns the index of the last rise whose dates reach from before a time to after it, or 0.
+// wentBy returns the times that really went by in a rise.
+func (ch *Chain) wentBy(rise int) Spans {
+	r := ch.Rises[rise]
+	if rise < len(ch.Rises)-1 {
+		return r.Dates
+	}
+	return r.Dates.With(Span{r.extent().Through, ch.End()})
+}
+
+// lastRiseWith returns the index of the last rise in which a time really went by, or 0.
 func (ch *Chain) lastRiseWith(at time.Time) int {
-	for rise, r := range slices.Backward(ch.Rises) {
-		extent := r.extent()
-		if rise == len(ch.Rises)-1 {
-			extent.Through = ch.End()
-		}
-		if (Spans{extent}).Has(at) {
+	for rise := range slices.Backward(ch.Rises) {
+		if ch.wentBy(rise).Has(at) {
 			return rise
 		}
 	}
 	return 0
+}
+
+// fellInto reports that a rise began among some Undone times, and then came to one of them. Fast clocks had dated the end of those.
+func (ch *Chain) fellInto(rise int, at time.Time) bool {
+	first := ch.wentBy(rise)[0]
+	return (Spans{first}).Has(at) && ch.Undone.Covers(Spans{{first.From, at}})
+}
+
+// noteJump keeps Jumped up to date, before noteRise. It takes the date of the chain's next entry, and how far the clocks were set forward at that entry.
+func (ch *Chain) noteJump(date time.Time, forward time.Duration) {
+	ch.Jumped = slices.DeleteFunc(slices.Clone(ch.Jumped), func(s Span) bool {
+		return !date.After(s.Through) || date.Sub(s.Through) > s.length() // the date is back, or has gone on for so long that it would be
+	})
+	jump := Span{date.Add(-forward + time.Millisecond), date.Add(-time.Millisecond)}
+	undoesFall := func(r Rise) bool { return (Spans{jump}).Has(r.extent().Through) }
+	if forward >= leastLeap && len(ch.Rises) > 0 && !slices.ContainsFunc(ch.Rises[:len(ch.Rises)-1], undoesFall) {
+		ch.Jumped = ch.Jumped.With(jump)
+	}
+}
+
+// Reached returns the times that the log is known to have come to. Any other may have come after the copy's end.
+//
+// Those after End went by before the date fell. But if it fell back into a leap, the clocks were ahead since that leap, and their dates are yet to come.
+func (ch *Chain) Reached() Spans {
+	reached := Spans{}.With(Span{always, ch.End()}).Without(ch.Jumped)
+	for rise, r := range ch.Rises {
+		for i, span := range r.Dates {
+			fellBack := func(later Rise) bool { return Spans{r.leaps()[i-1]}.Has(later.extent().From) }
+			if i > 0 && slices.ContainsFunc(ch.Rises[rise+1:], fellBack) {
+				break
+			}
+			reached = reached.With(span)
+		}
+	}
+	return reached
 }
 
 // A Window is the entries of one rise. A zero bound leaves that side open.
@@ -101,10 +144,9 @@ func (ch *Chain) owners() owners {
 		leap time.Duration
 	}
 	// What went by before the chain began is not known, but it was no leap of a later rise.
-	last := len(ch.Rises) - 1
 	claims := []claim{{Span{always, ch.Rises[0].extent().From}, 0, 1}}
 	for rise, r := range ch.Rises {
-		for _, span := range r.Dates {
+		for _, span := range ch.wentBy(rise) {
 			claims = append(claims, claim{span, rise, 0})
 		}
 		for _, leap := range r.leaps() {
@@ -117,7 +159,6 @@ func (ch *Chain) owners() owners {
 			}
 		}
 	}
-	claims = append(claims, claim{Span{ch.Rises[last].extent().Through, ch.End()}, last, 0})
 	slices.SortStableFunc(claims, func(a, b claim) int { return cmp.Compare(a.leap, b.leap) })
 	owned := make(owners, len(ch.Rises))
 	var taken Spans
@@ -135,9 +176,9 @@ func (o owners) of(at time.Time) int {
 	return max(0, slices.IndexFunc(o, func(s Spans) bool { return s.Has(at) }))
 }
 
-// after returns the times from a base's through another that the log has after that base.
-func (ch *Chain) after(o owners, b Base, through time.Time) (times Spans) {
-	all := Spans{}.With(Span{b.From, through})
+// after returns those of some times that the log has after a base.
+func (ch *Chain) after(o owners, b Base, among Spans) (times Spans) {
+	all := Spans{}.With(Span{b.From, never}).Within(among)
 	if o == nil {
 		return all
 	}
@@ -148,6 +189,8 @@ func (ch *Chain) after(o owners, b Base, through time.Time) (times Spans) {
 	}
 	return times
 }
+
+func (ch *Chain) untilEnd() Spans { return Spans{{Through: ch.End()}} }
 
 // Lacked returns the times that a chain passes over, and cannot restore. Beside Undone, those are its leaps
 // over times that a neighbouring chain has too, because the date fell in the gap between the two.
@@ -192,10 +235,13 @@ func (c *Catalog) Unborn(group int) Spans {
 
 // RisesWith returns the first and last rises that a replay of some times must read. It is false if the chain no longer has one of them.
 func (ch *Chain) RisesWith(wanted Span) (first, last Window, whole bool) {
-	wanted.Through = cmp.Or(wanted.Through, never)
+	reached := ch.Reached()
+	if wanted.Through.IsZero() {
+		wanted.Through, reached = never, ch.untilEnd()
+	}
 	var needed []int
 	for rise, owned := range ch.owners() {
-		owns := len(owned.Within(Spans{wanted}).Within(Spans{{Through: ch.End()}})) > 0
+		owns := len(owned.Within(Spans{wanted}).Within(reached)) > 0
 		if ch.Rises[rise].Last >= ch.First && (owns || len(ch.Rises[rise].Dates.Within(Spans{wanted})) > 0) {
 			needed = append(needed, rise)
 		} else if owns && !wanted.From.IsZero() {

@@ -46,6 +46,13 @@ func (s Spans) With(span Span) (joined Spans) {
 	return joined
 }
 
+func (s Spans) withAll(other Spans) Spans {
+	for _, span := range other {
+		s = s.With(span)
+	}
+	return s
+}
+
 // Within returns the times that are in both.
 func (s Spans) Within(other Spans) (both Spans) {
 	for _, a := range s {

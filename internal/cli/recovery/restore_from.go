@@ -110,6 +110,8 @@ func writeRestored(w io.Writer, successor config.Cluster, groups []salvage.Resto
 		fmt.Fprintf(w, "Group %d is as it was at %s, after commit %d. Later writes are not in it.\n", g.Group, g.Time.Format(catalog.TimeLayout), g.Through)
 		if g.Again {
 			fmt.Fprintln(w, "Its clocks were then set back, and later reached that time again. To restore that one, add --after-clocks-fell.")
+		} else if g.MayRecur {
+			fmt.Fprintln(w, "Its clocks were then set back, and the backup ends before they reached that time again. If you meant the later one, restore without --until.")
 		}
 		writeDamage(w, g.Report, successor.DiskBudget)
 		writeEarlier(w, g.Report)

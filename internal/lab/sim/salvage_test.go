@@ -79,7 +79,8 @@ func TestACommandThatASalvageStoresLateHasExpired(t *testing.T) {
 				records = append(records, r)
 			}
 		}
-		w.expectExpired(records, s.state.ExpiryClock())
+		timing := s.state.Timing() // the first primary sets the clock by the wall clocks and this, before anything is delivered
+		w.expectExpired(records, uint64(w.wall().Add(time.Second+timing.Lead-timing.Skipped).UnixMilli()))
 	})
 }
 

@@ -26,7 +26,7 @@ type Seam struct {
 	Lineup      vsr.Lineup // of the new history's replicas,
 	Replicas    int        // which are so many
 	Random      func() uint64
-	Now         time.Time
+	Now         time.Time              // by one machine's clock, so it dates no entry and ends no expiry: see jump
 	Revocations []registry.RevokedName // which the survivor may lack
 	Earlier     []registry.Salvage     // of the same group, whose histories readers may have seen
 	Follow      [][]byte               // the commands that tell of the register's followers, whose holds the survivor may lack
@@ -66,12 +66,24 @@ func (s Seam) names(shared wire.Commit, rolledBack wire.Skips) (names []broker.N
 	return admin.WithNewerNames(names, s.Names)
 }
 
-// clock returns the cluster's clock for the seam's entries. That is ahead of the date by the survivor's lead.
+// clock returns the cluster's clock at the seam's end. That is ahead of Now by the survivor's lead.
 func (s Seam) clock(head vsr.Header, lead time.Duration) uint64 {
 	return max(head.Clock, uint64(max(0, s.Now.Add(lead).UnixMilli())))
 }
 
-// due returns the revocations that the seam's date lets it commit, and the names that have a later one.
+// jump returns the entry that takes the clock to Now, if that is later. As in any jump of the clock, the date and the expiry clock stand still,
+// and the first primary moves them by the replicas' wall clocks. Its cold start comes before this entry is applied, and so skips only the numbers of the time since Now.
+func (s Seam) jump(head vsr.Header, timing broker.Timing) []vsr.Entry {
+	by := time.Duration(s.clock(head, timing.Lead)-head.Clock) * time.Millisecond
+	if by <= broker.LeadTolerance {
+		return nil
+	}
+	head.Clock = s.clock(head, timing.Lead)
+	buf, numbers := broker.AppendTiming(make([]byte, vsr.HeaderSize), timing, broker.Timing{Lead: timing.Lead + by, Skipped: timing.Skipped + by, Margin: timing.Margin})
+	return []vsr.Entry{following(head, 0, numbers, buf)}
+}
+
+// due returns the revocations that Now lets the seam commit, and the names that have a later one.
 func (s Seam) due(head vsr.Header, lead time.Duration) (due []registry.Revocation, later []string) {
 	limit := uint64(time.UnixMilli(int64(s.clock(head, lead))).Add(broker.RevocationLead - lead).UnixNano())
 	for _, r := range s.Revocations {
@@ -118,15 +130,19 @@ func following(head vsr.Header, skipped wire.Commit, numbers int, buf []byte) vs
 
 // entries returns those that follow the survivor's last. The first skips so many commit numbers,
 // and begins the history. A successor is at least in format 5, and in the one that its names and its map need.
-func (s Seam) entries(head vsr.Header, skip wire.Commit, lead time.Duration, revocations []registry.Revocation) []vsr.Entry {
+func (s Seam) entries(head vsr.Header, skip wire.Commit, timing broker.Timing, revocations []registry.Revocation) []vsr.Entry {
 	var entries []vsr.Entry
 	head.View = max(head.View, cmp.Or(s.enters, s.Lineup).FirstView())
 	head.Format = max(head.Format, uint8(s.Map.Format()))
 	for _, name := range s.lacking {
 		head.Format = max(head.Format, uint8(name.Format()))
 	}
+	if head.Clock == 0 { // format 1 has no date to go on from, and no expiries
+		head.Clock = s.clock(head, timing.Lead)
+	} else {
+		head.Clock++ // so that a restore of the survivor's last time ends before the seam
+	}
 	add := func(skipped wire.Commit, numbers int, buf []byte) {
-		head.Clock = s.clock(head, lead)
 		e := following(head, skipped, numbers, buf)
 		entries, head = append(entries, e), e.Header
 	}
@@ -165,12 +181,16 @@ func (s Seam) entries(head vsr.Header, skip wire.Commit, lead time.Duration, rev
 		add(0, len(chunk), buf)
 	}
 	// These come last: one would end a gateway's hold if the log had yet to learn of its newer certificate.
+	date := time.UnixMilli(int64(head.Clock)).Add(-timing.Lead)
 	for chunk := range slices.Chunk(revocations, commandsPerEntry) {
-		buf := make([]byte, vsr.HeaderSize)
+		buf, numbers := make([]byte, vsr.HeaderSize), len(chunk)
 		for _, r := range chunk {
-			buf = broker.AppendRevoke(buf, r.Name, r.IssuedBefore)
+			if r.IssuedBefore > uint64(date.UnixNano()) {
+				buf, numbers = broker.AppendPostdatedRevoke(buf, r.Name, r.IssuedBefore), numbers+1
+			}
+			buf = broker.AppendRevoke(buf, r.Name, r.IssuedBefore) // which also names one that the log has by its key alone
 		}
-		add(0, len(chunk), buf)
+		add(0, numbers, buf)
 	}
-	return entries
+	return append(entries, s.jump(head, timing)...)
 }

@@ -44,6 +44,8 @@ type Restored struct {
 	Report
 	// Again says that the date reached the wanted time once more, after it had fallen.
 	Again bool `json:"time_came_again,omitempty"`
+	// MayRecur says that the date fell, and that the backup ends before it was back at the wanted time.
+	MayRecur bool `json:"time_may_have_come_again,omitempty"`
 }
 
 // Run restores a time, or with the zero time all that the backup has. Each group's first replica gets its log.
@@ -178,7 +180,7 @@ func (s source) restore(ctx context.Context, r Restore, c config.Cluster, group 
 	}
 	report.Unheld, report.Unread, report.Unreadable, report.Unarchived = found.Unheld, found.Unread, found.Unreadable, lacks.String()
 	err = errors.Join(formatJustEnough(c, s.place, report.Head.View), s.writeBlocklists(c, &report), s.writeNames(c, group, &report), report.writeWills(c, group))
-	return Restored{group, rebuild.Through, report, plan.Again}, err
+	return Restored{group, rebuild.Through, report, plan.Again, plan.MayRecur}, err
 }
 
 // StandbyRoom is how often a cluster can be resized or split before its standby must be made again.

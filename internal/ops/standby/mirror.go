@@ -59,8 +59,9 @@ type mirror struct {
 	rebuild *salvage.Rebuild // nil while the data folder is closed
 	groups  config.GroupMap  // see Standing
 	lineup  int
-	quiet   time.Time // the newest Chain.Quiet whose entries it has
-	facts   int       // the number of those that it has saved
+	quiet   time.Time // the Chain.End of the log that ends with the entry quietAt
+	quietAt vsr.Header
+	facts   int // the number of those that it has saved
 	names   past.Names
 	revoked *blocklist.List
 }
@@ -146,7 +147,7 @@ func (m *mirror) publish(trouble string) {
 		s.Through = s.Grafted.Time
 	} else if r := m.rebuild; r != nil && r.Ready() {
 		s.Ready, s.Through, s.Head, s.Told = true, r.Through, r.Head(), r.Told()
-		if m.quiet.After(s.Through) {
+		if m.quietAt == s.Head && m.quiet.After(s.Through) {
 			s.Through = m.quiet
 		}
 		m.pulse.note(s.Through)
@@ -230,7 +231,7 @@ func (m *mirror) advance(ctx context.Context, last vsr.Op) error {
 		return err
 	}
 	if m.rebuild.Head().Sum == plan.Chain.HeadSum {
-		m.quiet = plan.Chain.Quiet
+		m.quiet, m.quietAt = plan.Chain.End(), m.rebuild.Head()
 	}
 	if err := m.learnHistory(plan.Chain.History); err != nil {
 		return err

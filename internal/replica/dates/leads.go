@@ -27,9 +27,18 @@ func (c *Clock) Leads() (leads Leads) {
 
 // Date returns the time of an entry's records. It reports false for an entry that has no place in their order, and for one of format 1, which has no time.
 func (l Leads) Date(h *vsr.Header) (time.Time, bool) {
-	millis := int64(h.Clock)
-	if next := sort.Search(len(l), func(i int) bool { return l[i].After >= h.Last }); len(l) > 0 {
-		millis -= l[max(next, 1)-1].Millis
+	return time.UnixMilli(max(0, int64(h.Clock)-l.millisAt(h.Last))).UTC(), h.Kind == vsr.KindBatch && h.Numbers > 0 && h.Clock > 0
+}
+
+// Step returns by how much an entry lessens the lead, which is how far the date moves forward against the clock.
+func (l Leads) Step(h *vsr.Header) time.Duration {
+	return time.Duration(l.millisAt(h.Last-wire.Commit(h.Numbers))-l.millisAt(h.Last)) * time.Millisecond
+}
+
+func (l Leads) millisAt(commit wire.Commit) int64 {
+	if len(l) == 0 {
+		return 0
 	}
-	return time.UnixMilli(max(0, millis)).UTC(), h.Kind == vsr.KindBatch && h.Numbers > 0 && h.Clock > 0
+	next := sort.Search(len(l), func(i int) bool { return l[i].After >= commit })
+	return l[max(next, 1)-1].Millis
 }
