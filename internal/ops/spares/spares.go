@@ -20,8 +20,6 @@ import (
 	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/ops/layout"
 	"corvale.example/harrowgate/internal/proto/pki"
-	"corvale.example/harrowgate/internal/proto/rule"
-	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/blocklist"
 	"corvale.example/harrowgate/internal/replica/directory"
 	"corvale.example/harrowgate/internal/replica/healing"
@@ -82,7 +80,7 @@ func (p *Pool) Enrol(ctx context.Context, w Wish) (made []config.Spare, _ error)
 		return nil, fmt.Errorf("cannot enrol %d spares; a cluster has at most %d, so give from 1 to %d", w.Count, healing.MaxSpares, room)
 	}
 	sites, err := p.sitesWith(w)
-	if err := cmp.Or(config.CheckHost(w.Host), err, p.checkFormat(ctx)); err != nil {
+	if err := cmp.Or(config.CheckHost(w.Host), err); err != nil {
 		return nil, err
 	}
 	var facts []directory.Fact
@@ -128,16 +126,6 @@ func (p *Pool) warnOfRemoved(spare config.Spare) error {
 		return err
 	}
 	return list.Save()
-}
-
-// checkFormat goes by the first group that answers. One that has yet to switch heals nothing until it has.
-func (p *Pool) checkFormat(ctx context.Context) error {
-	for _, group := range p.groups {
-		if o := group.Glance(ctx); o.Primary != nil && wire.Format(o.Replicas[*o.Primary].Format).Has(rule.Spares) {
-			return nil
-		}
-	}
-	return errors.New("spares need format 7, so finish the cluster's upgrade first")
 }
 
 // sitesWith returns the site of every replica's host, and of a new spare's. It returns none for a cluster without sites.

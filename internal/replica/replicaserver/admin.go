@@ -1,7 +1,6 @@
 package replicaserver
 
 import (
-	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -13,7 +12,6 @@ import (
 	"corvale.example/harrowgate/internal/base/least"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/proto/pki"
-	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica"
 	"corvale.example/harrowgate/internal/replica/broker"
@@ -224,11 +222,8 @@ func (b backend) check(change admin.Change) error {
 	if !b.node.Status().IsPrimary || b.node.Format() < wire.OldestFormat {
 		return replica.ErrNotPrimary
 	}
-	if err := cmp.Or(checkSplit(change.Split, b.config.Group().Index, b.node.Format()), checkRestore(change, b.node.Format())); err != nil {
+	if err := checkSplit(change.Split, b.config.Group().Index); err != nil {
 		return err
-	}
-	if change.Configure != nil && change.Configure.Archive != nil && !b.node.Format().Has(rule.Archive) {
-		return fmt.Errorf("%w: an archive needs format 7, so finish the cluster's upgrade first", admin.ErrInvalid)
 	}
 	if change.Command != nil && b.config.Group().Index != 0 {
 		return fmt.Errorf("%w: only group 0 records a folder's commands", admin.ErrInvalid)

@@ -94,14 +94,6 @@ func (b backend) ConfirmDisks(ctx context.Context) error {
 	}
 }
 
-// checkRestore refuses the changes that finish a restore, in a format that cannot log them.
-func checkRestore(change admin.Change, format wire.Format) error {
-	if n := change.MakeName; n != nil && format < n.InLog().Format() {
-		return fmt.Errorf("%w: the position %q of an MQTT consumer can be brought back only in cluster format 6; finish the upgrade first", admin.ErrInvalid, n.Name)
-	}
-	return nil
-}
-
 // LostNames reads the file again, since an operator may have just put it there.
 func (b backend) LostNames(context.Context) (admin.LostNames, error) {
 	saved, err := past.ReadNamesFile(filepath.Join(b.config.Dir, past.NamesFile))

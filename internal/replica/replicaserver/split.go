@@ -1,26 +1,19 @@
 package replicaserver
 
 import (
-	"cmp"
 	"fmt"
 
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
-	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/lineup"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 // checkSplit says why a group must not log a change that concerns a split, which may be nil.
-func checkSplit(s *admin.Split, group int, format wire.Format) error {
-	if s == nil {
-		return nil
-	} else if s.Group != group {
+func checkSplit(s *admin.Split, group int) error {
+	if s != nil && s.Group != group {
 		return fmt.Errorf("%w: this is not group %d", admin.ErrInvalid, s.Group)
-	}
-	if m := cmp.Or(s.Plan, s.Made); m != nil && format < m.Wire().Format() {
-		return fmt.Errorf("%w: a split with --all needs cluster format %d; finish the upgrade first", admin.ErrInvalid, m.Wire().Format())
 	}
 	return nil
 }
