@@ -53,6 +53,22 @@ release wrote. `TestAReleasesFilesWorkAfterAStop` runs each release, stops it, a
 - Format 1 has no room for tags, so edges drop them. After the switch such a gateway was told that it had no tag, and would have sent everything again. It is now told "unknown".
 - A new cluster takes the format of its first primary without waiting. The simulator found that by upgrading a replica before the first entry. It is left so: start a new cluster on one version.
 
+## Format 8, and the end of 0.6.0
+
+0.7.0 closed format 7. [The reference](../docs/reference/formats.md#what-format-8-changes) lists the rules of format 8. The tests of upgrades now build `4935ae46`, and add a cluster that was archived, split and healed, that release's C meters, and both versions' commands at each stage. The simulator's upgrades no longer leave out tags, wills, QoS 2 or growth, which only older formats lacked.
+
+Replicas and edges of 0.6.0 are refused by their TLS protocol, and its standbys because they name no format. Its backup stops by itself at the first entry that it cannot read. Its operators' commands, signer and `promote` could not be refused:
+
+| option | against |
+|---|---|
+| Recognise them by their requests | Those that both releases have are the same, in their TLS offer, headers and fields. |
+| Have today's tools name their version, and refuse the rest | That refuses 0.7.0's too, whose signer may be upgraded last. |
+| Take a `promote` that never asked a needless question for 0.6.0's | It would be a guess from a side effect, and a wrong one stops a promotion in a disaster. |
+
+So the manual says to replace them. The backup can still write its catalog and log as 0.6.0 did. No cluster asks for that any more, but the tests of taking over such a store make theirs with it.
+
+A cluster that had stopped to go from 0.4.0 to 0.6.0, and stops again for format 8, has two jumps of its clock that are due to upgrades. The allowance for them now adds up.
+
 ## What format 7 changes
 
 - **Sessions.** In a full table, a registration with [a few writes that nothing follows](../docs/internals/sessions.md#one-off-writes) gets no slot. Receipts and tags are kept [in order of use](../docs/internals/sessions.md#receipts) only while their table is seven eighths full.
