@@ -332,21 +332,10 @@ func TestTheSinkStoresOneRowForAWriteThatTwoHistoriesHaveUnderTwoSessions(t *tes
 	expect(o, "early", 0)
 	expect(o, "late", 0)
 
-	var deposed *local.Replica
 	g := o.gateway("meter")
 	first := g.registration(1)
 	first.First, first.Writes = 1, g.writes(1, reading).Writes
-	o.eventually("a primary has stored the write before it noticed that it was cut off", func() error {
-		deposed, _ = o.roles()
-		view := o.status(deposed).View
-		defer o.cut(o.Partition, deposed)()
-		o.askReplica(deposed, view, "meter", first)
-		o.awaitSuccessor(deposed)
-		if err := exec.Command("grep", "-rq", reading, deposed.Data).Run(); err != nil {
-			return err
-		}
-		return deposed.Kill()
-	})
+	deposed := o.storeAtDeposedPrimary("meter", first)
 	o.gateway("other").register(1) // takes the number that the first copy has
 	g.connect(0)
 	g.session = g.insist(first).Session

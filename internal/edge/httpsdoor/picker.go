@@ -25,6 +25,7 @@ type picker struct {
 	reads    *reads.Client
 	arrivals chan *reads.Answer
 	fetch    wire.Fetch
+	walks    bool                  // it goes on from the last answer's place until the fetch's end: see read
 	wanted   []*question.Candidate // the rest, in commit order
 	give     func(r *wire.Record, askedAt time.Time) error
 }
@@ -65,8 +66,11 @@ func (p *picker) run() (err error) {
 // aim sets the bounds of the next fetch. A gateway's covers one record, since each fleet command that it reads counts as handed over.
 func (p *picker) aim() {
 	f := &p.fetch
-	f.ID, f.After = f.ID+1<<32, p.wanted[0].Commit-1
-	if f.After < f.Until {
+	f.ID += 1 << 32
+	if p.walks = p.walks && f.After < f.Until; p.walks {
+		return
+	}
+	if f.View, f.After = 0, p.wanted[0].Commit-1; f.After < f.Until {
 		return
 	}
 	f.Until = f.After + 1
@@ -92,8 +96,16 @@ func (p *picker) read() error {
 		return p.r.Context().Err()
 	case a := <-p.arrivals:
 		defer p.relay.Taken(a)
+		// Among a salvaged disk's last entries a bare number is refused, though it is this history's. A place with a view is not.
+		if a.Foreign && !p.walks {
+			p.walks, p.fetch.View, p.fetch.After = true, a.View, a.Floor
+			return nil
+		}
 		if a.Result != wire.OK {
 			return pickRefused(a.Result)
+		}
+		if p.walks {
+			p.fetch.View, p.fetch.After = a.View, a.Through
 		}
 		return p.take(a, askedAt)
 	}

@@ -1,0 +1,11 @@
+# The cluster refused its own numbers among a salvaged disk's last entries
+
+- **Found by:** an independent test, by a model, with meters writing as the replicas died.
+- **How it showed:**
+  1. `consume --last` and `GET /v1/last` answered `retry_later` for good, for each topic whose newest record was among those entries.
+  2. A Kafka client that had never met the old cluster could not resume at an offset among them. With its defaults, kcat jumped to the end.
+- **Cause:** The old cluster may have given those numbers to other records, so a bare one is refused. The edge fetched a newest record by its bare number, and a Kafka offset is one.
+- **Fix, of the first:** At that refusal the edge reads on from the place that it offers, which has a view.
+- **Open, the second:** Both histories may have given out the offset, and the fetch has nothing else. Accepting an offset that the credential has fetched since the salvage was considered, and not built: one worker's fetch would let another, which holds the old cluster's offset, skip records in silence. A safe fix gives those records other Kafka offsets, which are commit numbers everywhere today.
+- **Cost:** One more read, of those entries alone, for such a newest record.
+- **Tests:** `TestTheNewestRecordIsServedThoughItIsAmongASalvagedDisksLastEntries`. `TestAKafkaClientResumesAmongASalvagedDisksLastEntries` is expected to fail.
