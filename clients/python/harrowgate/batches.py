@@ -98,10 +98,13 @@ class HistoryError(OtherClusterError):
     """The position is from the part of the log that a restore or a salvage has lost."""
 
     def __init__(self, position: int, shared: Place, *, sure: bool = True) -> None:
+        # No record has the number 1. A reader there gets the oldest, but has not accepted every loss, as from 0.
+        through = shared.after if shared.after > 1 else 0
+        shared = shared.at(shared.after or (1 if shared.accepted else 0))
         cause = (
-            f"it was restored or salvaged from disks that end at commit {shared.after}, "
+            f"it was restored or salvaged from disks that end at commit {through}, "
             "so any records after that are gone"
-            if shared.after
+            if through
             else "a restore or a salvage has lost it, or it is from an earlier installation or made up. "
             "Only a read from the oldest record is sure to skip nothing"
         )
@@ -110,7 +113,7 @@ class HistoryError(OtherClusterError):
             what = f"position {position} is a bare commit number among the last entries of a salvaged disk"
             cause = "the old cluster may have given it to another record, so go on with this error's cursor"
         super().__init__(f"{what}: {cause}", shared)
-        self.shared = shared.after  # The two histories are the same through here; 0 if that is not known.
+        self.shared = through  # The two histories are the same through here; 0 if that is not known.
 
 
 class UnreadError(ReadError):

@@ -91,7 +91,8 @@ class _Positioned(NamedTuple):
     def decode(cls, frame: bytes) -> Self:
         fields = _POSITIONED_BODY.unpack_from(frame.ljust(_POSITIONED_BODY.size, b"\0"))
         _, result, commit, made, flags, view, accepted, end_view, end = fields
-        return cls(result, Place(commit, view, accepted).at(commit), made, flags, Place(end, end_view))
+        place = Place(commit, view, accepted)  # A HistoryError takes a refusal's as it is.
+        return cls(result, place if result == _INVALID else place.at(commit), made, flags, Place(end, end_view))
 
 
 class _DeletedError(ReadError):
@@ -381,7 +382,7 @@ class Reader:
         if caught_up:
             self._reads.trickle.clear()
         if flags & _FOREIGN:
-            self._rewind(HistoryError(self.place.after, Place(view=view).at(floor), sure=sure or not view))
+            self._rewind(HistoryError(self.place.after, Place(floor, view, accepted), sure=sure or not view))
             return None
         if result == _TRUNCATED and self._skip_released and not self._onward:
             self._onward, self._at_end = True, False

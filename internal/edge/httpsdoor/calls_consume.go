@@ -300,7 +300,7 @@ func (l *listing) refuse(m *refusalError) {
 		r.Floor, r.Unsure, r.Error = m.Floor, !m.Sure, cursor.Missed(m.Sure)+skipHint
 		r.Cursor = resume.With(m.group, placeIn(&m.Delivery, from)).String()
 	case wire.Invalid:
-		r.Shared, r.Error, r.Cursor = m.Floor, cursor.Lost(from, m.Floor, m.SurelyForeign()), resume.With(m.group, m.Place()).String()
+		r.Shared, r.Error, r.Cursor = m.Place().Shared(), cursor.Lost(from, m.Place().Shared(), m.SurelyForeign()), resume.With(m.group, m.Place()).String()
 		if !m.SurelyForeign() {
 			r.Shared = 0 // a program that went on from that number would be refused at the same place, for ever
 		}

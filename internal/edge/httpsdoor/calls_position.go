@@ -95,7 +95,7 @@ func positionRefusal(answer *wire.Positioned, given cursor.Cursor, group int) (r
 	from := given.Groups[group].After
 	switch {
 	case answer.Foreign():
-		r.Shared, r.Error, r.Cursor = answer.Commit, cursor.Lost(from, answer.Commit, answer.Sure), given.With(group, answer.Place()).String()
+		r.Shared, r.Error, r.Cursor = answer.Place().Shared(), cursor.Lost(from, answer.Place().Shared(), answer.Sure), given.With(group, answer.Place()).String()
 	case answer.Result == wire.Truncated && answer.View != 0:
 		r.Unsure, r.Error, r.Cursor = !answer.Sure, cursor.Missed(answer.Sure)+skipHint, given.With(group, answer.Place()).String()
 	}

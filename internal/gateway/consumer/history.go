@@ -42,7 +42,7 @@ type resumeError struct {
 func (e *resumeError) Unwrap() error { return e.error }
 
 func lostError(position wire.Commit, shared wire.Place, sure bool) error {
-	return &resumeError{error: &HistoryError{Position: uint64(position), Shared: uint64(shared.After), unsure: !sure}, place: shared}
+	return &resumeError{error: &HistoryError{Position: uint64(position), Shared: uint64(shared.Shared()), unsure: !sure}, place: shared}
 }
 
 // A damageError is an ErrDamaged that says how to give the damaged records up. Only its text has that cursor, since no program should skip by itself.

@@ -158,7 +158,7 @@ func (w *World) bringLostPlace(lost wire.Place, sameRun bool, sure, shared wire.
 			return f.Type() == wire.TypeDelivery && d.Decode(f.Body()) == nil && d.Result != wire.RetryLater
 		})
 		resume := d.Place()
-		if !d.Foreign || resume.After > shared || sameRun && resume.After < sure {
+		if !d.Foreign || resume.Shared() > shared || sameRun && resume.After < sure {
 			w.failf("place %+v, which was lost with all after %d, was answered %+v", lost, shared, d)
 		}
 		w.count("a lost place was refused", 1)

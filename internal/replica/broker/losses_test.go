@@ -221,6 +221,9 @@ func TestAPlaceOfAnotherHistoryIsRefused(t *testing.T) {
 		{wire.Place{View: shared.View + 1, After: p.entry.Commit}, wire.Place{}},
 		{wire.Place{View: shared.View + 1, After: p.entry.Commit + 1<<40}, wire.Place{}},
 	} {
+		if c.want.After == 0 { // before the oldest record, accepting no later loss
+			c.want = wire.Place{View: shared.View, After: wire.BeforeRecords, Accepted: p.entry.Commit}
+		}
 		if got := p.readOne(t, "", c.from); !got.Foreign || got.Place() != c.want {
 			t.Errorf("a read after %+v gets %+v, want to go on after %+v", c.from, got, c.want)
 		}

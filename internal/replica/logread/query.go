@@ -88,12 +88,10 @@ func (q *Query) begin(v *View) {
 
 // checkHistory refuses a query that begins or ends in another history.
 func (q *Query) checkHistory(v *View) {
-	shared := v.Views.Shared(q.Place(), v.Skips)
 	switch {
 	case q.Set != nil && q.After > v.Commit: // a feed may have come from a replica that is ahead of this one
-	case shared != q.After:
-		q.refuse(wire.Invalid)
-		q.Answer.Foreign, q.Answer.Floor, q.Answer.Sure = true, shared, q.View != 0 || v.Skips.Holds(q.After)
+	case v.Views.Shared(q.Place(), v.Skips) != q.After:
+		q.refuseForeign(v)
 	case v.Skips.Holds(q.Until): // the answer would leave its reader at a number that is refused
 		q.refuse(wire.Invalid)
 	case q.Set != nil && v.Skips.Between(q.After, v.Commit) < uint64(v.Commit-min(q.After, v.Commit)):

@@ -67,14 +67,16 @@ func (st *State) describeRefusal(a *wire.Positioned, p *wire.Position) {
 	case p.Made == 0 || st.lineage.Views().Len() == 0:
 		return
 	case a.Result == wire.Invalid && st.lineage.IsLost(p.Place()):
-		a.Commit, a.Sure = st.lineage.LastShared(p.Place()), p.View != 0 || st.lineage.Skips().Holds(p.Commit)
+		lastLost := max(st.release.ledger.prefix(p.Prefix).released, st.discards.Reach(p.Prefix))
+		a.Commit, a.Accepted = st.lineage.Views().Resume(p.Place(), st.lineage.Skips(), lastLost, st.release.moment(st.entry.At))
+		a.Sure = p.View != 0 || st.lineage.Skips().Holds(p.Commit)
 	case a.Result == wire.Truncated:
 		_, lack := st.startFor(p.Prefix, p.Place())
 		a.Commit, a.Accepted, a.Sure = p.Commit, st.release.moment(st.entry.At), lack == logread.Lacks && p.Share.Count <= 1
 	default:
 		return
 	}
-	a.Made, a.View, a.Answered = wire.MadeInFormat1, st.lineage.Views().At(a.Commit).ID, st.lineage.Views().Place(st.entry.At)
+	a.Made, a.View, a.Answered = wire.MadeInFormat1, st.lineage.Views().At(max(a.Commit, wire.BeforeRecords)).ID, st.lineage.Views().Place(st.entry.At)
 }
 
 func (st *State) movePosition(name consumerName, p *wire.Position) (wire.Result, wire.Commit) {

@@ -164,6 +164,36 @@ func (t Table) Shared(place wire.Place, skips wire.Skips) wire.Commit {
 	return 0
 }
 
+// Resume returns the Floor and the Accepted of the wire.Delivery that refuses a place of another history. No record of the
+// reader's prefix above lastLost has been lost, and now is a moment that accepts every loss so far.
+//
+// A reader whose run the table does not know goes back to the oldest record. From 0 it would pass every loss, also of records that it
+// cannot have read. So it accepts the losses so far only if it has read all their records. Otherwise it gets a place that is
+// truncated, which also stops a client that does not heed Accepted here.
+func (t Table) Resume(place wire.Place, skips wire.Skips, lastLost, now wire.Commit) (shared, accepted wire.Commit) {
+	switch shared = t.Shared(place, skips); {
+	case shared != 0 || place.View == 0:
+		return shared, 0
+	case lastLost > t.readThrough(place, skips):
+		return wire.BeforeRecords, 0
+	}
+	return 0, now
+}
+
+// readThrough returns how much of this log the reader of an unknown run has read, as far as the salvages in this log show: its
+// history has ended here, or is an earlier salvage's. An undeclared return to old disks can make that too high, so no read starts there.
+func (t Table) readThrough(place wire.Place, skips wire.Skips) wire.Commit {
+	for i := 1; i < len(t.list); i++ {
+		if history := place.View & historyBits; t.list[i-1].id&historyBits == history && t.list[i].id&historyBits != history {
+			return min(t.list[i].sure, skips.Shared(place.After))
+		}
+	}
+	if skip, found := skips.Find(place.After); found && skip.Branch != 0 && place.After >= skip.Branch {
+		return skips.Shared(place.After)
+	}
+	return 0
+}
+
 // Len returns how many views the table has.
 func (t Table) Len() int { return len(t.list) }
 

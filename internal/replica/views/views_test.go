@@ -51,6 +51,29 @@ func TestShared(t *testing.T) {
 	}
 }
 
+func TestTheReaderOfAnUnknownRunAcceptsOnlyLossesOfRecordsThatItHasRead(t *testing.T) {
+	const run, old, successor, sibling, now = 1 << 32, 1 << 48, 2 << 48, 3 << 48, 999
+	table := Table{}.Begin(old|run|1, 1, 0).BeginRun(2*run|1, 2, 20, 17).BeginHistory(successor >> 48)
+	skips := wire.Skips{{From: 20, To: 300, Unsure: 3, Branch: 100, Root: 10}}
+	for _, c := range []struct {
+		why                        string
+		place                      wire.Place
+		lastLost, shared, accepted wire.Commit
+	}{
+		{"its run is known", wire.Place{View: old | run | 2, After: 50}, 300, 17, 0},
+		{"it has read all that is lost", wire.Place{View: old | 3*run, After: 50}, 17, 0, now},
+		{"a doubted record is lost", wire.Place{View: old | 3*run, After: 50}, 18, wire.BeforeRecords, 0},
+		{"an earlier salvage had all that is lost", wire.Place{View: sibling | 3*run, After: 120}, 10, 0, now},
+		{"an earlier salvage lacked a lost record", wire.Place{View: sibling | 3*run, After: 120}, 11, wire.BeforeRecords, 0},
+		{"no salvage shows where it parted", wire.Place{View: successor | 3*run, After: 300}, 5, wire.BeforeRecords, 0},
+		{"nothing is lost", wire.Place{View: successor | 3*run, After: 300}, 0, 0, now},
+	} {
+		if shared, accepted := table.Resume(c.place, skips, c.lastLost, now); shared != c.shared || accepted != c.accepted {
+			t.Errorf("%s: it is offered %d, accepting losses by %d", c.why, shared, accepted)
+		}
+	}
+}
+
 func TestAnUnknownViewIsJudgedByItsRun(t *testing.T) {
 	const first, second, other = 1 << 32, 2 << 32, 3 << 32
 	table := Table{}.Begin(first|1, 1, 0).Begin(other|2, 2, 10).BeginRun(second|1, 3, 20, 17)

@@ -46,7 +46,7 @@ func (s *sink) copyThroughRestores(ctx context.Context, conn *pgx.Conn) error {
 				}
 				continue
 			}
-			if to.Groups[group].After == 0 && !sameCluster(origin, to) && !replaced && !s.OtherCluster {
+			if to.Groups[group].Shared() == 0 && !sameCluster(origin, to) && !replaced && !s.OtherCluster {
 				if err := s.checkRelated(ctx, conn); err != nil {
 					return err
 				}
