@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -98,6 +99,31 @@ func TestWhateverEndsASparesTurnRevokesIt(t *testing.T) {
 	if out := c.output(argv("heal")); strings.Contains(out, "was lost at") {
 		t.Errorf("a seat that has been replaced is still listed, and operators erase what is listed:\n%s", out)
 	}
+}
+
+func TestASpareHoldsOnlyAFewConnectionsAtAPeersPort(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c.command(argv("heal add 127.0.0.1"))
+	settings := c.claimOf(c.NewSpares()[0]).ClientTLS(pki.RoleReplica)
+	const opened, limit = 40, 16
+	var ended atomic.Int32
+	for range opened {
+		conn, err := dial.TLS(c.ctx(), c.Replicas[1].Peer, settings)
+		c.must(err)
+		t.Cleanup(func() { _ = conn.Close() })
+		_, err = conn.Write([]byte{1, 255})
+		c.must(err)
+		go func() {
+			_, _ = io.Copy(io.Discard, conn)
+			ended.Add(1)
+		}()
+	}
+	c.eventually("the replica has hung up on the rest", func() error {
+		if held := opened - ended.Load(); held != limit {
+			return fmt.Errorf("it holds %d", held)
+		}
+		return nil
+	})
 }
 
 func TestAFreeSpareRefusesTheOfferOfARemovedOne(t *testing.T) {

@@ -63,7 +63,7 @@ func TestAReplacementDoesNotVoteWithDataThatWasLeftOnItsHost(t *testing.T) {
 				if err == nil {
 					t.Fatalf("the group has started without a write: %s", out)
 				}
-				return mentions(err.Error(), listOf("the data folders of replica 1 are copies"))
+				return mentions(err.Error(), listOf("The data of replica 1 is from before a move or a replacement"))
 			})
 			_, _ = m.arrivals[m.Replicas[1]].Process.Kill(), m.arrivals[m.Replicas[1]].Wait()
 		}

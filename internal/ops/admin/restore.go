@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"corvale.example/harrowgate/internal/ops/config"
@@ -170,7 +171,11 @@ func (o Overview) DoubtsDisks() string {
 		}
 	}
 	if copies := o.Copies(); o.Primary == nil && len(copies) > 0 && unsound >= o.majority() {
-		return fmt.Sprintf("the data folders of %s are copies, which may be old", ListReplicas(copies))
+		doubt := fmt.Sprintf("the data folders of %s are copies, which may be old", ListReplicas(copies))
+		if left := slices.DeleteFunc(copies, func(i int) bool { return !o.Replicas[i].OfEarlierStay }); len(left) > 0 {
+			doubt += fmt.Sprintf(". The data of %s is from before a move or a replacement, and lacks all that was written on any other machine since", ListReplicas(left))
+		}
+		return doubt
 	}
 	return ""
 }

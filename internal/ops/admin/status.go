@@ -109,6 +109,8 @@ type Status struct {
 
 	// OnCopy says that its data folder is a copy, which a cold start counts as damaged until an operator confirms it.
 	OnCopy bool `json:"on_copy,omitempty"`
+	// OfEarlierStay says that this copy was left on its host before the replica was moved or replaced.
+	OfEarlierStay bool `json:"of_earlier_stay,omitempty"`
 	// PutBack is the proof of old disks that has stopped it.
 	PutBack *LostHistory `json:"put_back,omitempty"`
 	// History is set once the group has gone back in time. While RestoreUnfinished, it releases no record.

@@ -15,6 +15,7 @@ const pastRetry = time.Second
 // pastKeeper marks the data folder as the original, once it is known to be current.
 type pastKeeper struct {
 	marking sync.Mutex
+	earlier bool // the data folder was of an earlier stay when this run began
 	current chan struct{}
 	known   bool // to be current; guarded by the node's lock
 }
@@ -23,8 +24,8 @@ type pastKeeper struct {
 func (s *server) openPast() (copied bool) {
 	s.past.current = make(chan struct{})
 	const meanwhile = "it counts as a damaged disk until this replica has rejoined, or an operator confirms it"
-	switch {
-	case s.onEarlierData():
+	switch s.past.earlier = s.onEarlierData(); {
+	case s.past.earlier:
 		s.log.Warn("the data folder is from an earlier stay on this host; " + meanwhile)
 	case past.IsCopy(s.config.Dir, s.config.DataDir()):
 		s.log.Warn("the data folder is a copy; " + meanwhile)

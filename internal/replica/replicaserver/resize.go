@@ -115,6 +115,10 @@ func (s *server) dismiss(ctx context.Context, number int, addresses []string, su
 
 // serveFollower answers a new machine of one of this lineup's replicas, or a replica of a later lineup.
 func (s *server) serveFollower(ctx context.Context, c *conn) {
+	if oldest := s.following.add(c); oldest != nil {
+		oldest.close()
+	}
+	defer s.following.remove(c)
 	index, _ := c.peer.ReplicaIndex()
 	source := &s.source
 	if c.peer.Spare != nil {

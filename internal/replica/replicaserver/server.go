@@ -88,6 +88,7 @@ type server struct {
 	book        *config.Book // where they are
 	salvaged    *salvaged.Book
 	source      moving.Source
+	following   followerConns
 	revocations revocations
 	carrier     *carrier
 	healer      *healer

@@ -78,6 +78,7 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 	s.Register = registry.RegisterMark(stats.Register)
 	describeHistory(&s, &node, viewTable)
 	s.Salvaged, _ = b.salvaged.Encode()
+	s.OfEarlierStay = s.OnCopy && b.past.earlier
 	b.describeLineups(&s)
 	b.describeBackups(&s)
 	b.describeArchive(&s)
