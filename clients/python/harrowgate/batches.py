@@ -98,7 +98,7 @@ class HistoryError(OtherClusterError):
     """The position is from the part of the log that a restore or a salvage has lost."""
 
     def __init__(self, position: int, shared: Place, *, sure: bool = True) -> None:
-        # No record has the number 1. A reader there gets the oldest, but has not accepted every loss, as from 0.
+        # No record has the number 1. Unlike a read from 0, one from there does not accept every loss.
         through = shared.after if shared.after > 1 else 0
         shared = shared.at(shared.after or (1 if shared.accepted else 0))
         cause = (

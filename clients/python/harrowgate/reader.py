@@ -91,8 +91,10 @@ class _Positioned(NamedTuple):
     def decode(cls, frame: bytes) -> Self:
         fields = _POSITIONED_BODY.unpack_from(frame.ljust(_POSITIONED_BODY.size, b"\0"))
         _, result, commit, made, flags, view, accepted, end_view, end = fields
-        place = Place(commit, view, accepted)  # A HistoryError takes a refusal's as it is.
-        return cls(result, place if result == _INVALID else place.at(commit), made, flags, Place(end, end_view))
+        place = Place(commit, view, accepted)
+        if result != _INVALID:  # A HistoryError takes a refusal's place as it is.
+            place = place.at(commit)
+        return cls(result, place, made, flags, Place(end, end_view))
 
 
 class _DeletedError(ReadError):
