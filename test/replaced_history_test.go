@@ -119,14 +119,17 @@ func TestARehearsalsNamesAndLimitsCountNowhere(t *testing.T) {
 	real.ready()
 	real.expectConsumed("--name billing m/")
 	real.awaitRecordOfName("billing")
+	store := t.TempDir()
+	real.command([]string{"backup", "--to", store, "--timeout", "50s"})
 	real.must(real.Close())
 
-	// A salvage leaves it out. A successor whose hosts still have it takes only its consumers, and does not believe that those are all.
+	// A salvage and a restore leave it out. A successor whose hosts still have it takes only its consumers, and does not believe that those are all.
 	leave(c.Dir)
 	dir, report := c.salvageTo("--replace-parent")
 	if len(report.ForeignNames) != len(c.Replicas) || report.Retention.MaxAgeMS != 0 {
 		t.Errorf("the salvage left out %q, and has the retention %+v", report.ForeignNames, report.Retention)
 	}
+	c.command([]string{"restore", "--from", store, "--out", filepath.Join(t.TempDir(), "restored")}, "names.bin is of another cluster")
 	leave(dir)
 	next := c.launchSuccessor(dir)
 	next.ready()

@@ -179,6 +179,7 @@ func (s source) restore(ctx context.Context, r Restore, c config.Cluster, group 
 		return Restored{}, err
 	}
 	report.Unheld, report.Unread, report.Unreadable, report.Unarchived = found.Unheld, found.Unread, found.Unreadable, lacks.String()
+	report.ForeignNames = found.ForeignNames
 	err = errors.Join(formatJustEnough(c, s.place, report.Head.View), s.writeBlocklists(c, &report), s.writeNames(c, group, &report), report.writeWills(c, group))
 	return Restored{group, rebuild.Through, report, plan.Again, plan.MayRecur}, err
 }
