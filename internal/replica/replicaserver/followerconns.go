@@ -21,11 +21,11 @@ func (f *followerConns) add(c *conn) (oldest *conn) {
 	if f.byHolder == nil {
 		f.byHolder = map[string][]*conn{}
 	}
-	conns := append(f.byHolder[c.peer.Holder()], c)
-	if len(conns) > maxFollowerConns {
-		oldest, conns = conns[0], conns[1:]
+	holder := c.peer.Holder()
+	if conns := f.byHolder[holder]; len(conns) == maxFollowerConns {
+		oldest, f.byHolder[holder] = conns[0], conns[1:]
 	}
-	f.byHolder[c.peer.Holder()] = conns
+	f.byHolder[holder] = append(f.byHolder[holder], c)
 	return oldest
 }
 
