@@ -126,6 +126,11 @@ func TestAPauseIsNotTakenForCommandsThatDoNotFit(t *testing.T) {
 			n.Tick()
 		}
 	}
+	// A step that ends after a pause, and has gained nothing, is still only one.
+	var s sparer
+	for look := range sparingPatience/keepPause + 1 {
+		expect(t, "giving up", s.givesUp(look*time.Hour, &r.node.applied.keeping, 0, sparingLimit), look == sparingPatience/keepPause)
+	}
 	r.now += 2 * sparingPatience
 	r.pass(2 * sparingPatience)
 	r.link = r.connect(r.primary())

@@ -8,6 +8,6 @@
 
 **Fix.** From format 8 on the primary samples the spared records, and logs which prefixes and filters to give up, largest first. [Sparing commands](../sparing-commands.md#giving-up-the-largest-holders-first) has the options.
 
-**Tests.** `TestTheLargestInterestsAreGivenUpAndNoOthers`, `TestTooManyLargeInterestsDoNotDefeatTheLimit`.
+**Tests.** `TestTheLargestInterestsAreGivenUpAndNoOthers`, `TestAFilterThatIsGivenUpStaysSoThroughACheckpointAndCostsNoOther`, `TestTooManyLargeInterestsDoNotDefeatTheLimit`.
 
 **Cost.** A rule, a checkpoint section and a longer command. If giving up the largest holders does not help, the log stays over its limit for about 20 s and three sweeps, where it was 5 s. With more than a few hundred large holders everything is still given up.

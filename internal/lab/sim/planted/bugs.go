@@ -211,10 +211,6 @@ var bugs = append(clockBugs, []bug{
 		"raise(&aged, list, sort.Search(len(list), func(i int) bool { return st.entry.Time-list[i].time < limits.MaxAge }))", "raise(&aged, list, sort.Search(len(list), func(i int) bool { return st.entry.Time-list[i].time < limits.MaxAge/2 }))",
 	},
 	{
-		"a checkpoint forgets which interests are given up", "internal/replica/topiclog/givenup.go",
-		"st.release.givenUp = g", "_ = g",
-	},
-	{
 		"a size limit takes a gateway's unread record that would fit among the kept", "internal/replica/topiclog/spared.go",
 		"if r.cut.commit < first || r.cut.commit == r.cutForAll() {", "if r.cut.commit < first || r.cut.commit >= r.cutForAll() {",
 	},

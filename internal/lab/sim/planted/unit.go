@@ -6,6 +6,10 @@ var unitBugs = map[bug][]string{
 		"lab/sim", "TestMovesBackOntoOldData"),
 	{"size limit: the smallest interests go first", "internal/replica/topiclog/givenup.go", "cmp.Compare(size[b], size[a])", "cmp.Compare(size[a], size[b])"}: unitTest(
 		"replica", "TestTheLargestInterestsAreGivenUp"),
+	{"size limit: a checkpoint forgets which interests are given up", "internal/replica/topiclog/givenup.go", "st.release.givenUp = g", "_ = g"}: unitTest(
+		"replica/broker", "TestAFilterThatIsGivenUp"),
+	{"size limit: a pause counts towards giving up", "internal/replica/sparer.go", "min(now-s.looked, keepPause)", "now - s.looked"}: unitTest(
+		"replica", "TestAPauseIsNotTaken"),
 	{"size limit: interests are given up one by one for ever", "internal/replica/sparer.go", "t.sparer.rounds < selectiveRounds && ", ""}: unitTest(
 		"replica", "TestTooManyLargeInterests"),
 
