@@ -128,8 +128,9 @@ func TestAPauseIsNotTakenForCommandsThatDoNotFit(t *testing.T) {
 	}
 	// A step that ends after a pause, and has gained nothing, is still only one.
 	var s sparer
-	for look := range sparingPatience/keepPause + 1 {
-		expect(t, "giving up", s.givesUp(look*time.Hour, &r.node.applied.keeping, 0, sparingLimit), look == sparingPatience/keepPause)
+	const looks = int(sparingPatience / keepPause)
+	for look := range looks + 1 {
+		expect(t, "giving up", s.givesUp(time.Duration(look)*time.Hour, &r.node.applied.keeping, 0, sparingLimit), look == looks)
 	}
 	r.now += 2 * sparingPatience
 	r.pass(2 * sparingPatience)
