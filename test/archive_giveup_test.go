@@ -52,7 +52,9 @@ func (a *archiving) outside(spans []lostSpan, commits []wire.Commit) (left []str
 	return left
 }
 
+// emptyCaches restarts every node. An edge that followed the log for a reader may still have all of it.
 func (a *archiving) emptyCaches() {
+	a.must(a.Edges[0].Kill(), a.Edges[0].Start())
 	for _, r := range a.Replicas {
 		a.must(r.Kill(), r.Start())
 		a.command(argv("status --wait --timeout 50s"))
@@ -67,7 +69,7 @@ func TestEveryReaderGetsPastJustTheRecordsOfAnObjectThatIsGivenUp(t *testing.T) 
 	if spans := a.giveUp(a.to); len(spans) > 0 {
 		t.Fatalf("of a sound archive it gives up %v", spans)
 	}
-	a.hideOldPiece()
+	a.hidePiece(commits[oldReading])
 	a.emptyCaches()
 	a.commandFails([]string{"archive", "give-up", "--from", a.to, "--timeout", "50s"}, "again with --force")
 	a.commandFails(argv("consume meters/ --timeout 50s"), "archive give-up")
@@ -139,7 +141,7 @@ func TestASinkOfTwoGroupsLosesOnlyTheBlockWithAChangedByte(t *testing.T) {
 	a.resize("split 0") // so both groups read the object
 	a.write(archiveMeters)
 	a.must(a.endBackup(syscall.SIGTERM))
-	block := a.oldBlock(commits[copied])
+	block := a.blockOf(commits[copied+oldReading])
 	object, err := os.ReadFile(filepath.Join(a.to, block.Name))
 	a.must(err)
 	object[block.Offset+block.Length/2] ^= 1
@@ -163,7 +165,7 @@ func TestNothingIsGivenUpThatAReplicaOrAnotherBackupHas(t *testing.T) {
 	a.outgrowDisks()
 	a.awaitBackup(second)
 	commits := a.commitsOfReadings()
-	lost, _ := a.hideOldPiece()
+	lost, _ := a.hidePiece(commits[oldReading])
 	a.eventually("it names the second backup", func() error {
 		_, err := a.tryCommand("archive", "give-up", "--from", a.to)
 		if err == nil || !strings.Contains(err.Error(), "has every archived record") {
@@ -174,7 +176,7 @@ func TestNothingIsGivenUpThatAReplicaOrAnotherBackupHas(t *testing.T) {
 
 	// The operator takes the archive for gone, and the second backup has lost an object too.
 	a.must(endSecond(syscall.SIGTERM), a.endBackup(syscall.SIGTERM))
-	hidePiecesOf(a.cluster, second, a.oldBlock(commits[len(commits)/3]).First)
+	hidePiecesOf(a.cluster, second, a.blockOf(commits[3*oldReading/2]).First)
 	a.commandFails([]string{"archive", "give-up", "--force", "--from", second, "--gone", a.to, "--timeout", "50s"}, "can read entry")
 	a.must(os.RemoveAll(a.to))
 	spans := a.giveUp(second, "--gone", a.to)

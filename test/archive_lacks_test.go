@@ -1,48 +1,57 @@
 package test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"corvale.example/harrowgate/internal/archive/volume"
 	"corvale.example/harrowgate/internal/backup"
 	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/backup/catalog"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/s3test"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/archived"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
-// hideOldPiece takes an object with archived readings out of the store, one that no chain needs. It returns its name, and what puts it back.
-func (a *archiving) hideOldPiece() (name string, putBack func()) {
-	return hidePiecesOf(a.cluster, a.to, a.oldBlock(0).First)
+// hidePiece takes the object with an archived record out of the store. It returns its name, and what puts it back.
+func (a *archiving) hidePiece(commit wire.Commit) (name string, putBack func()) {
+	return hidePiecesOf(a.cluster, a.to, a.blockOf(commit).First)
 }
 
-// oldBlock returns the largest of a volume in the first half of the archive, or of the first after a commit number. So it has readings.
-func (a *archiving) oldBlock(after wire.Commit) volume.Row {
+// oldReading is in the archive after outgrowDisks. The first few dozen may be kept in later entries.
+const oldReading = 100
+
+// blockOf returns that of the archive which has a commit number.
+func (a *archiving) blockOf(commit wire.Commit) volume.Row {
 	list, _, err := a.Admin.Volumes(a.ctx())
 	a.must(err)
-	v := list.Proved()[max(len(list.Proved())/4, slices.IndexFunc(list.Proved(), func(v archived.Volume) bool { return v.After > after }))]
+	v := list.Proved()[slices.IndexFunc(list.Proved(), func(v archived.Volume) bool { return v.Commit >= commit })]
 	store, err := bucket.Open(a.to)
 	a.must(err)
 	r, err := volume.Open(volume.Direct(func(name string, offset, length int) ([]byte, error) {
 		return store.GetRange(a.ctx(), name, offset, length)
 	}), &v.Label)
 	a.must(err)
-	rows, err := r.Rows()
+	rows, err := r.RowsAt(commit)
 	a.must(err)
-	return slices.MaxFunc(rows, func(x, y volume.Row) int { return x.Length - y.Length })
+	return rows[0]
 }
 
-// hidePiecesOf is hideOldPiece for the objects of any store that have one entry.
+// hidePiecesOf is hidePiece for the objects of any store that have one entry.
 func hidePiecesOf(c *cluster, store string, lost vsr.Op) (name string, putBack func()) {
 	files, err := filepath.Glob(filepath.Join(store, "*/*/*/*"))
 	c.must(err)
@@ -103,14 +112,15 @@ func TestNoCommandCallsABackupGoodThatLacksAnArchivedObject(t *testing.T) {
 		})
 	}
 	standbySays("ready")
-	_, putBack := a.hideOldPiece()
+	old := a.commitsOfReadings()[oldReading]
+	_, putBack := a.hidePiece(old)
 	standbySays("LACKS archived records")
 	putBack()
 	standbySays("ready")
 
 	west.awaitStandby(a.awaitBackup(a.to))
 	a.must(a.endBackup(syscall.SIGTERM))
-	lost, _ := a.hideOldPiece()
+	lost, _ := a.hidePiece(old)
 	a.commandFails([]string{"backup", "--to", a.to, "--timeout", "50s"}, "the archive lacks")
 	if v, err := a.verifyBackup(a.to); err == nil || len(v.Times) > 0 {
 		t.Errorf("verify lists %v: %v", v.Times, err)
@@ -159,5 +169,85 @@ func TestAHoldThatASalvageCouldNotStoreIsInsistedOn(t *testing.T) {
 	next.finishRestore()
 	if status := next.command(argv("status")); strings.Contains(status, "NO HOLD") || len(a.holdsIn(a.to)) != 1 {
 		t.Errorf("the store has the holds %q, and status says: %s", a.holdsIn(a.to), status)
+	}
+}
+
+// Amazon's S3 denies a missing object to keys that may not list the bucket.
+func TestReadersGetNoCursorPastADeniedOne(t *testing.T) {
+	var server *s3test.Server
+	a := startArchiving(t, func() string { server = s3test.New(t); return server.URL("grid") })
+	a.outgrowDisks()
+	commits := a.commitsOfReadings()
+	block := a.blockOf(commits[oldReading])
+	store, err := bucket.Open(a.to)
+	a.must(err, store.Delete(a.ctx(), block.Name))
+	var denies atomic.Bool
+	denies.Store(true)
+	server.Intercept(func(r *http.Request) bool {
+		return denies.Load() && r.Header.Get("Range") != "" && strings.HasSuffix(r.URL.Path, block.Name)
+	}, s3test.Refusal(http.StatusForbidden, "AccessDenied"))
+	a.emptyCaches()
+	if printed, err := a.tryCommand(argv("consume meters/ --timeout 50s")...); err == nil || !strings.Contains(err.Error(), "denied or missing") || strings.Contains(err.Error(), "cursor") {
+		t.Fatalf("the reader gets %d readings of %d, and is not stopped as it should be: %.500s", strings.Count(printed, "\n"), len(commits), fmt.Sprint(err)[max(0, len(fmt.Sprint(err))-500):])
+	}
+	a.commandFails([]string{"archive", "give-up", "--force", "--from", a.to}, "denied or missing") // the operator is denied too
+	denies.Store(false)
+	a.expectReadingsOf("meters/", a.outside(a.giveUp(a.to), commits))
+}
+
+func TestStatusWarnsOfABackupThatCannotPrune(t *testing.T) {
+	c, to := start(t, local.Options{Replicas: 3, Edges: 1}), t.TempDir()
+	c.must(os.Mkdir(filepath.Join(to, "holds"), 0o700), os.WriteFile(filepath.Join(to, "holds", "other-000"), []byte("?"), 0o600))
+	c.background("backup", "--follow", "--keep", "1s", "--to", to)
+	c.awaitStatus("is failing", "deleting old objects")
+}
+
+func TestTheNewestRecordOfATopicIsReportedAsDamagedIfItsObjectIsLost(t *testing.T) {
+	a := startArchiving(t, t.TempDir)
+	commit := a.publish(a.gateways[0], "silent/1", "reading").Commit
+	a.outgrowDisks()
+	a.must(a.endBackup(syscall.SIGTERM))
+	a.hidePiece(wire.Commit(commit))
+	a.emptyCaches()
+	a.commandFails(argv("consume silent/ --last --timeout 50s"), "is missing")
+}
+
+func TestABackupThatStandsByTakesOverOnlyWhileTheClusterHasAPrimary(t *testing.T) {
+	c, to := start(t, local.Options{Replicas: 3, Edges: 1}), t.TempDir()
+	c.command([]string{"backup", "--to", to, "--timeout", "50s"})
+	store, err := bucket.Open(to)
+	c.must(err, local.Each(c.Replicas, (*local.Replica).Kill))
+	ctx, end := context.WithCancel(c.ctx())
+	var down atomic.Bool
+	down.Store(true)
+	job := backup.Job{Cluster: c.Config, Store: store, Follow: true, Tell: func(notice string) {
+		if strings.Contains(notice, "takes over") {
+			if end(); down.Load() {
+				t.Error("it takes over while the cluster is down")
+			}
+		}
+	}}
+	ended := make(chan error)
+	go func() { ended <- job.StandBy(ctx, 100*time.Millisecond) }()
+	time.Sleep(time.Second) // ten times its patience
+	down.Store(false)
+	c.must(local.Each(c.Replicas, (*local.Replica).Start))
+	if <-ended; !errors.Is(ctx.Err(), context.Canceled) {
+		t.Error("it has not taken over once the cluster was back")
+	}
+}
+
+func TestASecondPromotionLeavesTheArchiveWhereItHasMoved(t *testing.T) {
+	a, followed, own := startArchiving(t, t.TempDir), t.TempDir(), t.TempDir()
+	a.background("backup", "--follow", "--to", followed)
+	a.outgrowDisks()
+	a.awaitBackup(followed)
+	west := a.warmStandby(followed)
+	west.awaitStandby(a.awaitBackup(followed))
+	west.command(argv("promote --rehearsal"))
+	west.command([]string{"backup", "--to", own, "--timeout", "50s"})
+	west.command([]string{"archive", "switch", "--from", own})
+	if said := west.command(argv("promote --rehearsal")); strings.Contains(said, "LACKS") || strings.Contains(west.command(argv("status")), followed) {
+		t.Errorf("the cluster reads the old backup again: %s", said)
 	}
 }

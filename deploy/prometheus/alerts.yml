@@ -251,6 +251,13 @@ groups:
         annotations:
           summary: A node of the standby is down or behind, or could not be promoted. harrowgate standby status says why.
           runbook: Backup or standby behind
+      - alert: HarrowgateBackupFailing
+        expr: max(harrowgate_backup_failing) == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: A backup keeps failing at one of its tasks, or lacks archived records. harrowgate status says which.
+          runbook: Backup or standby behind
       - alert: HarrowgateBackupGap
         expr: max(harrowgate_backup_gap) == 1
         labels: {severity: ticket}

@@ -167,6 +167,11 @@ tests:
       - expr: *pages
         eval_time: 3m
         exp_samples: [{labels: '{alertname="HarrowgateBackupBehind"}', value: 1}]
+  - name: a backup keeps up, and cannot delete old objects
+    interval: 1m
+    input_series: [{series: 'harrowgate_backup_failing{instance="r0"}', values: 1x20}]
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="HarrowgateBackupFailing", alertstate="firing"})', eval_time: 16m, exp_samples: [{labels: '{}', value: 1}]}
   - name: the archive stalls, and then loses an object
     interval: 1m
     input_series:

@@ -39,6 +39,11 @@ func IsDamage(err error) bool {
 	return is
 }
 
+// isUnsound reports whether an object is there, and of no use as it is.
+func isUnsound(err error) bool {
+	return errors.Is(err, bucket.ErrDamaged) || errors.Is(err, bucket.ErrCold)
+}
+
 func damaged(object string, why error) error {
 	return &DamageError{object, fmt.Errorf("%w: %w", bucket.ErrDamaged, why)}
 }
@@ -141,7 +146,7 @@ func (a *Archive) unseal(name string, stored []byte, err error) (contents []byte
 		contents, err = bucket.Unseal(name, stored, a.Keys...)
 	}
 	switch {
-	case errors.Is(err, bucket.ErrMissing) || errors.Is(err, bucket.ErrDamaged):
+	case errors.Is(err, bucket.ErrMissing) || isUnsound(err):
 		return nil, &DamageError{name, err}
 	case err != nil:
 		return nil, fmt.Errorf("reading %s: %w", name, err)

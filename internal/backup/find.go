@@ -43,7 +43,7 @@ func readCatalog(ctx context.Context, from bucket.Store) (c *catalog.Catalog, st
 // explainCatalog says what it means that a catalog's object could not be read.
 func explainCatalog(ctx context.Context, from bucket.Store, name string, err error) error {
 	switch missing := errors.Is(err, bucket.ErrMissing); {
-	case !IsDamage(err):
+	case !IsDamage(err) || errors.Is(err, bucket.ErrCold):
 		return err
 	case name != catalog.Name && missing:
 		return fmt.Errorf("in %v, %w", from, err)

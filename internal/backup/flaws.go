@@ -43,7 +43,7 @@ func (s *stock) follow(ctx context.Context, a *Archive, own *listedVolume, known
 	if err == nil {
 		rows, err = r.Rows()
 	}
-	if failed, is := errors.AsType[*volume.ObjectError](err); is && volume.IsDamage(err) {
+	if failed, is := errors.AsType[*volume.ObjectError](err); is && (volume.IsDamage(err) || isUnsound(err)) {
 		own.has, own.page = nil, failed.Name
 		return nil
 	} else if err != nil {
@@ -158,7 +158,7 @@ func (w *Writer) missedBy(ctx context.Context, group int, read reading, listed *
 	var still *reading // the rest may have been pruned meanwhile
 	for i := range read.volumes {
 		v := &read.volumes[i]
-		if v.Store != w.store.String() || listed.missed(v, read.spent) == "" {
+		if !archived.SameStore(v.Store, w.store.String()) || listed.missed(v, read.spent) == "" {
 			continue
 		} else if still == nil {
 			still = new(w.askVolumesOf(ctx, group))

@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica"
+	"corvale.example/harrowgate/internal/replica/archived"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/dates"
 	"corvale.example/harrowgate/internal/replica/moving"
@@ -49,7 +51,8 @@ type group struct {
 	leads        dates.Leads
 	unmarked     bool // it logs no entry for a backup
 	secret       string
-	outrunAt     vsr.Op // a round ends before this entry, and the group then deletes all of its log
+	lost         archived.Claims // the entries that its archive has
+	outrunAt     vsr.Op          // a round ends before this entry, and the group then deletes all of its log
 
 	revoked, revokedCopied int // how many revocations it has, and had when the backup last said that it had caught up
 }
@@ -164,5 +167,8 @@ func (g *group) Checkpoint(ctx context.Context, take func(vsr.Chunk) error) (mov
 }
 
 func (g *group) WithArchived(_ context.Context, from, through vsr.Op, take func([]vsr.Entry) error) error {
+	if lost := g.lost.Within(archived.Claim{First: from, Last: through}); len(lost) > 0 {
+		return errors.Join(take(g.log[from:lost[0].First]), errFault)
+	}
 	return take(g.log[from : through+1])
 }

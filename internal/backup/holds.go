@@ -5,37 +5,53 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
+	"iter"
 
 	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/backup/catalog"
 )
 
 // readHolds returns a store's, by their names. It fails if one is damaged, since nobody then knows what may be deleted.
-// A hold that is known to have been there counts until both the listing and a request for it say that it is gone.
+// A hold that is known to have been there counts until both a listing and a request for it say that it is gone.
+//
+// It lists them twice. A restore stores one hold and then deletes a wider one, and a single listing could miss both.
 func readHolds(ctx context.Context, store bucket.Store, known []string) (map[string]catalog.Hold, error) {
-	holds, names := map[string]catalog.Hold{}, slices.Clone(known)
-	for name, err := range store.List(ctx, catalog.HoldPrefix, "") {
-		if err != nil {
-			return nil, fmt.Errorf("reading what other clusters hold: %w", err)
-		} else if catalog.IsHoldName(name) && !slices.Contains(known, name) {
-			names = append(names, name)
+	holds, asked := map[string]catalog.Hold{}, map[string]bool{}
+	read := func(name string) error {
+		if asked[name] || !catalog.IsHoldName(name) {
+			return nil
 		}
-	}
-	for _, name := range names {
+		asked[name] = true
 		var hold catalog.Hold
 		text, err := (&Archive{Store: store}).get(ctx, name)
 		if errors.Is(err, bucket.ErrMissing) {
-			continue
+			return nil
 		} else if err == nil {
 			err = json.Unmarshal(text, &hold)
 		}
-		if err != nil {
-			return nil, fmt.Errorf("reading what other clusters hold: %w", err)
-		}
 		holds[name] = hold
+		return err
+	}
+	for _, names := range []iter.Seq2[string, error]{surely(known), store.List(ctx, catalog.HoldPrefix, ""), store.List(ctx, catalog.HoldPrefix, "")} {
+		for name, err := range names {
+			if err == nil {
+				err = read(name)
+			}
+			if err != nil {
+				return nil, fmt.Errorf("reading what other clusters hold: %w", err)
+			}
+		}
 	}
 	return holds, nil
+}
+
+// surely is a listing of some names.
+func surely(names []string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		for i := 0; i < len(names) && yield(names[i], nil); {
+			i++
+		}
+	}
 }
 
 // PutHold has a backup keep what one group of another cluster needs of its archive, until somebody deletes the object. It returns that name.

@@ -209,7 +209,7 @@ func (s *survey) endBefore(ctx context.Context, source volume.Source, v *archive
 // ofSameLog reports whether a store's volume is known to be of a label's log without the hash chain, which a lack breaks.
 func (s *survey) ofSameLog(own *listedVolume, v *archived.Volume) bool {
 	head, _ := catalog.ParsePiece(v.Head.Name)
-	return own.Name() == v.Head.Name || v.Store == s.Store.String() && own.Chain == head.Chain || s.isPresent(s.catalog.Chain(own.Chain))
+	return own.Name() == v.Head.Name || archived.SameStore(v.Store, s.Store.String()) && own.Chain == head.Chain || s.isPresent(s.catalog.Chain(own.Chain))
 }
 
 // isPresent reports whether a chain, which may be nil, is of its group's present history.

@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"corvale.example/harrowgate/internal/backup"
 	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/backup/catalog"
+	"corvale.example/harrowgate/internal/replica/archived"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -205,5 +207,64 @@ func TestVerifyHasTheBackupListItsStoreWhenAnObjectIsMissing(t *testing.T) {
 	s.must((&backup.Archive{Store: s.store}).Report(t.Context(), s.verify()))
 	if s.must(s.writer.ReadReport(t.Context())); before || !s.writer.SuspectsLosses() {
 		t.Errorf("a listing was due: %v, and is due now: %v", before, s.writer.SuspectsLosses())
+	}
+}
+
+func TestANewBackupCopiesEveryArchivedEntryThatIsNotLost(t *testing.T) {
+	t.Parallel()
+	s := newSecond(t, 1)
+	for range 8 {
+		s.advance()
+	}
+	proved := s.list().Proved()
+	s.lost = archived.Claims{{First: proved[1].First + 2, Last: proved[1].First + 9}, {First: proved[4].Last - 1, Last: proved[4].Last + 1}}
+	s.follow(false)
+	for tries := 0; ; tries++ {
+		failed := runTasks(s.copier, s.copier.DueVolumes, s.copier.DueCopies)
+		lacked := archived.Claims{{First: proved[0].First, Last: proved[5].Last}}.Without(s.writer.Catalog().BoundFor(0)...)
+		if slices.Equal(lacked, s.lost) && failed != nil {
+			break
+		} else if tries == 500 {
+			t.Fatalf("%v are lost, and it lacks %v: %v", s.lost, lacked, failed)
+		}
+	}
+}
+
+func TestTheArchiveIsFilledThoughItsURLHasAnotherRegion(t *testing.T) {
+	t.Parallel()
+	s := newSecond(t, 1)
+	s.archive += "&region=eu-west-1"
+	for range 3 {
+		s.advance()
+	}
+	if len(s.list().Proved()) == 0 {
+		t.Error("no volume was offered")
+	}
+}
+
+// A chilled store has one object in a cold class.
+type chilled struct {
+	*memory
+	cold string
+}
+
+func (c chilled) Get(ctx context.Context, name string) ([]byte, error) {
+	if name == c.cold {
+		return nil, bucket.ErrCold
+	}
+	return c.memory.Get(ctx, name)
+}
+
+func TestAnArchivedObjectInAColdClassIsAFaultThatReachesTheCluster(t *testing.T) {
+	t.Parallel()
+	s := archivedBeyondKeep(t)
+	names := s.archiveObjects(s.w.store)
+	cold := names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, catalog.LogPrefix) })]
+	from := &backup.Archive{Store: chilled{s.w.store, cold}, Keys: []age.Identity{s.key}}
+	v, err := from.Verify(t.Context())
+	s.must(errors.Join(err, from.Report(t.Context(), v), s.w.writer.ReadReport(t.Context())))
+	s.listedWhole()
+	if s.must(errors.Join(s.round(), s.round())); len(v.Times) > 0 || !strings.Contains(v.Faults[0], "cold storage class") || s.report.Missing != cold {
+		t.Errorf("verify finds %q, and lists %v; the backup misses %q", v.Faults, v.Times, s.report.Missing)
 	}
 }

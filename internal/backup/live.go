@@ -87,7 +87,8 @@ func (f *finder) format(ctx context.Context) (wire.Format, error) {
 // isArchive implements Settings.IsArchive.
 func (f *finder) isArchive(ctx context.Context, url string) (bool, error) {
 	primary, err := f.primary(ctx)
-	return primary.Retention.Archive == url || primary.Archive != nil && slices.Contains(primary.Archive.Stores, url), err
+	stores := append([]string{primary.Retention.Archive}, cmp.Or(primary.Archive, new(admin.Archive)).Stores...)
+	return slices.ContainsFunc(stores, func(store string) bool { return archived.SameStore(store, url) }), err
 }
 
 // volumes implements Settings.Volumes.

@@ -53,14 +53,15 @@ type Job struct {
 	// Opened, if set, is called once the store has a catalog of this cluster.
 	Opened func()
 
-	finder *finder
-	finish *finish
+	finder  *finder
+	finish  *finish
+	lasting *sync.Map // has the text of each task's failure, once that has lasted, by the task
 }
 
 // Run returns the writer, which knows what the store now has. A job that follows returns only with an error.
 func (j Job) Run(ctx context.Context) (*Writer, error) {
 	j.finder = &finder{dir: j.Cluster.Dir, id: j.Cluster.ID}
-	j.finish = &finish{done: map[int]bool{}}
+	j.finish, j.lasting = &finish{done: map[int]bool{}}, new(sync.Map)
 	if err := j.heedStatement(ctx); err != nil {
 		return nil, err
 	}
@@ -189,6 +190,7 @@ func pause(ctx context.Context, d time.Duration) error { return moving.SystemClo
 func (j Job) copyGroup(ctx context.Context, c *Copier, afterRound func()) error {
 	defer c.Close()
 	rounds := j.troubleOf(fmt.Sprint("copying group ", c.group))
+	rounds.lasting = nil // a round reports its own failure, to its own group
 	basing := sideTask{trouble: j.troubleOf(fmt.Sprint("copying a checkpoint of group ", c.group))}
 	binding := sideTask{trouble: j.troubleOf(fmt.Sprint("storing a volume of group ", c.group))}
 	copying := sideTask{trouble: j.troubleOf(fmt.Sprint("copying the archived records of group ", c.group))}
@@ -200,6 +202,7 @@ func (j Job) copyGroup(ctx context.Context, c *Copier, afterRound func()) error 
 		if fatal := errors.Join(ctx.Err(), rounds.note(ctx, err)); fatal != nil {
 			return fatal
 		}
+		c.report.Trouble = cmp.Or(c.report.Trouble, j.lastingFailure())
 		if afterRound(); !gap.Equal(c.report.GapFrom) {
 			gap = c.report.GapFrom
 			j.Tell(fmt.Sprintf("the copy of group %d has a GAP after %s, since the group deleted entries before they were copied, it went back in time, or the copy is damaged", c.group, gap.Format(catalog.TimeLayout)))
@@ -244,6 +247,7 @@ func (j Job) copyGroup(ctx context.Context, c *Copier, afterRound func()) error 
 type sideTask struct {
 	*trouble
 	running chan error
+	failed  time.Time // when a run last did
 }
 
 // start begins a run if none is under way, and one is due.
@@ -254,13 +258,18 @@ func (s *sideTask) start(ctx context.Context, due func(context.Context) func() e
 	if task := due(ctx); task != nil {
 		s.running = make(chan error, 1)
 		go func(done chan<- error) { done <- task() }(s.running)
+	} else if time.Since(s.failed) > refusalPatience { // what it failed to do is no longer wanted
+		_ = s.note(ctx, nil)
 	}
 }
 
 // collect takes the outcome of a run that has ended, or waits for it. It returns an error if the job is to end.
 func (s *sideTask) collect(ctx context.Context, wait bool) (fatal error) {
 	if len(s.running) > 0 || s.running != nil && wait {
-		fatal, s.running = s.note(ctx, <-s.running), nil
+		err := <-s.running
+		if fatal, s.running = s.note(ctx, err), nil; err != nil {
+			s.failed = time.Now()
+		}
 	}
 	return fatal
 }
@@ -309,6 +318,7 @@ func (t *trouble) note(ctx context.Context, err error) error {
 			t.Tell(t.task + " works again")
 		}
 		t.since, t.told = time.Time{}, time.Time{}
+		t.publish(nil)
 		return nil
 	}
 	if errors.Is(err, ErrReplaced) {
@@ -320,11 +330,35 @@ func (t *trouble) note(ctx context.Context, err error) error {
 	if needsOperator(err) || !t.Follow && time.Since(t.since) >= t.Timeout {
 		return fmt.Errorf("%s: %w", t.task, err)
 	}
+	if time.Since(t.since) >= refusalPatience {
+		t.publish(err)
+	}
 	if time.Since(t.told) >= troublePeriod {
 		t.told = time.Now()
 		t.Tell(fmt.Sprintf("still trying: %s: %v", t.task, err))
 	}
 	return nil
+}
+
+// publish sets or ends the task's lasting failure.
+func (t *trouble) publish(err error) {
+	switch {
+	case t.lasting == nil: // the job only stands by, or the task reports for itself
+	case err == nil:
+		t.lasting.Delete(t.task)
+	default:
+		t.lasting.Store(t.task, fmt.Sprintf("%s: %v", t.task, err))
+	}
+}
+
+// lastingFailure returns one, or nothing. The cluster is told, since nobody may be reading this process's output.
+func (j Job) lastingFailure() (first string) {
+	for _, text := range j.lasting.Range {
+		if first == "" || text.(string) < first {
+			first = text.(string)
+		}
+	}
+	return first
 }
 
 // needsOperator reports whether no further try could succeed.

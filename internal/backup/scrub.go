@@ -17,7 +17,7 @@ const (
 	scrubTime  = 5 * time.Second
 )
 
-// Scrub reads the next objects that the newest restore needs, and lists those with wrong checksums in the catalog.
+// Scrub reads the next objects that the newest restore needs, and lists those with wrong checksums or in a cold class in the catalog.
 // FindMissing takes them for missing. It passes over any that the store does not hand out.
 func (w *Writer) Scrub(ctx context.Context) error {
 	t, err := w.open(ctx)
@@ -32,7 +32,7 @@ func (w *Writer) Scrub(ctx context.Context) error {
 		if read += len(stored); err == nil {
 			_, err = bucket.Unseal(name, stored)
 		}
-		return err == nil || errors.Is(err, bucket.ErrLocked), errors.Is(err, bucket.ErrDamaged)
+		return err == nil || errors.Is(err, bucket.ErrLocked), isUnsound(err)
 	}
 	var found []string
 	var stoppedAt string

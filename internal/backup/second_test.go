@@ -1,10 +1,12 @@
 package backup_test
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -264,6 +266,33 @@ func TestTwoHoldsThatAreStoredAtOnceBothCount(t *testing.T) {
 	maps.Copy(s.w.store.objects, other.objects)
 	s.readOn()
 	s.must(errors.Join(s.read(&proved[0]), s.read(&proved[3])))
+}
+
+// A narrowed store replaces a wide hold just after it has been listed.
+type narrowed struct {
+	*memory
+	narrow func()
+}
+
+func (n narrowed) Get(ctx context.Context, name string) ([]byte, error) {
+	if strings.HasPrefix(name, catalog.HoldPrefix) {
+		n.narrow()
+	}
+	return n.memory.Get(ctx, name)
+}
+
+func TestAHoldThatIsReplacedDuringAListingIsNotMissed(t *testing.T) {
+	s := newSecond(t, 1)
+	s.advance()
+	wide, err := backup.PutHold(t.Context(), s.w.store, 0, catalog.Hold{Cluster: "other", Claims: archived.Claims{{First: 1}}})
+	s.must(err)
+	v, err := (&backup.Archive{Store: narrowed{s.w.store, sync.OnceFunc(func() {
+		s.hold(s.w.store, &archived.Volume{Label: volume.Label{Span: volume.Span{First: 1, Last: 2}}})
+		s.must(s.w.store.Delete(t.Context(), wide))
+	})}}).Verify(t.Context())
+	if err != nil || len(v.Holds) != 1 {
+		t.Errorf("it finds the holds %q: %v", v.Holds, err)
+	}
 }
 
 func TestNeitherAListingThatLeavesAHoldOutNorAStrayObjectChangesWhatIsPruned(t *testing.T) {

@@ -23,10 +23,13 @@ func (j Job) StandBy(ctx context.Context, after time.Duration) error {
 	}
 }
 
-// awaitSilence returns once the store has no backup, or has answered with the same catalog for some time.
+// awaitSilence returns once the store has no backup, or has answered with the same catalog for some time in which the cluster had a primary.
 func (j Job) awaitSilence(ctx context.Context, after time.Duration) error {
 	var seen *catalog.Catalog
 	var since time.Time
+	finder := &finder{dir: j.Cluster.Dir, id: j.Cluster.ID}
+	// While the cluster is down the other process has nothing to store, and this one would have nothing either.
+	reachesPrimary := func() bool { _, err := finder.primary(ctx); return err == nil }
 	for looking, told := j.troubleOf("watching the other backup process"), false; ; {
 		all, _, err := readCatalog(ctx, j.Store)
 		switch {
@@ -34,7 +37,7 @@ func (j Job) awaitSilence(ctx context.Context, after time.Duration) error {
 			return nil
 		case err != nil:
 			seen = nil // the other may be as cut off as this one, or not
-		case seen == nil || all.Serial != seen.Serial || all.Writer != seen.Writer:
+		case seen == nil || all.Serial != seen.Serial || all.Writer != seen.Writer, !reachesPrimary():
 			seen, since = all, time.Now()
 		case time.Since(since) >= after:
 			j.Tell("no other process is writing to the store, so this one takes over")

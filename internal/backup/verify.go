@@ -79,7 +79,7 @@ func (a *Archive) verify(ctx context.Context, all *catalog.Catalog) (Verdict, er
 	}
 	v.Faults = append(v.Faults, a.verifySpares(ctx)...)
 	for _, f := range faults {
-		if d, _ := errors.AsType[*DamageError](f.err); errors.Is(d, bucket.ErrDamaged) && strings.HasPrefix(d.Object, catalog.LogPrefix) && len(all.Owed()) > 0 {
+		if d, _ := errors.AsType[*DamageError](f.err); isUnsound(d) && strings.HasPrefix(d.Object, catalog.LogPrefix) && len(all.Owed()) > 0 {
 			v.found.Archive = append(v.found.Archive, d.Object)
 		}
 	}
@@ -139,7 +139,9 @@ func (a *Archive) verifyArchive(ctx context.Context, all *catalog.Catalog, v *Ve
 			}
 		}
 	}) {
-		if d, is := errors.AsType[*DamageError](err); is && errors.Is(d, bucket.ErrDamaged) {
+		if d, is := errors.AsType[*DamageError](err); is && errors.Is(d, bucket.ErrCold) {
+			v.Faults, v.found.Archive = append(v.Faults, err.Error()), append(v.found.Archive, d.Object)
+		} else if is && errors.Is(d, bucket.ErrDamaged) {
 			v.Faults, v.found.Archive = append(v.Faults, err.Error()+`, and the archive may need it; delete it once "archive switch" or "archive give-up" has replaced it`), append(v.found.Archive, d.Object)
 		} else if err != nil && !is { // one that is missing now has just been pruned
 			return stocktaking{}, err

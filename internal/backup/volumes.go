@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -63,10 +64,15 @@ func (s *volumeShelf) Put(w *blocks.Writer) error {
 // noteClaims puts in the catalog what the group's archive needs, in whatever store, and returns what the group wants of this process.
 func (c *Copier) noteClaims(t *term, pulse *admin.Pulse) archived.Needs {
 	var claims, proved archived.Claims
-	for _, needs := range pulse.Archives {
-		claims, proved = claims.With(needs.Claims...), proved.With(needs.Proved...)
+	var own archived.Needs
+	for store, needs := range pulse.Archives {
+		if claims, proved = claims.With(needs.Claims...), proved.With(needs.Proved...); !archived.SameStore(store, c.w.store.String()) {
+			continue
+		}
+		if own.Proved = own.Proved.With(needs.Proved...); needs.Since != 0 {
+			own.Since, own.Origin, own.Gap = needs.Since, needs.Origin, needs.Gap
+		}
 	}
-	own := pulse.Archives[c.w.store.String()]
 	t.look(func(all *catalog.Catalog) {
 		if c.impostor = own.Origin != "" && own.Origin != all.Origin; c.impostor {
 			own = archived.Needs{}
@@ -110,31 +116,53 @@ func (c *Copier) DueCopies(ctx context.Context) func() error {
 		return nil
 	}
 	tap := c.source.Tap()
-	return func() (err error) {
+	return func() error {
 		defer tap.Close()
-		for more := true; more && err == nil; {
-			more, err = c.copyLacked(ctx, tap, chain.Number, bytes)
-		}
-		return err
+		return c.copyLacked(ctx, tap, chain.Number, bytes)
 	}
 }
 
-// copyLacked stores one volume of those, and reports whether it has.
-func (c *Copier) copyLacked(ctx context.Context, tap Tap, chain int, bytes int64) (copied bool, _ error) {
-	t, err := c.w.open(ctx)
-	if err != nil {
-		return false, err
-	}
-	for _, lacked := range c.uncopied(t) {
-		if _, busy := c.w.mending.LoadOrStore(lacked.Group, true); busy { // both sides of a split have the parent's volumes
+// copyLacked stores volumes of those until it can copy no more. The archive may have lost some, and nothing says where that ends.
+// So after a stretch has failed at its first entry, it is tried from one at random. Later calls then close in on the loss from behind.
+func (c *Copier) copyLacked(ctx context.Context, tap Tap, chain int, bytes int64) (failure error) {
+	failed := map[archived.Claim]int{} // how often, by the group and first entry of each stretch
+	for {
+		t, err := c.w.open(ctx)
+		if err != nil {
+			return err
+		}
+		start := func(stretch archived.Claim) archived.Claim {
+			return archived.Claim{Group: stretch.Group, First: stretch.First}
+		}
+		lacked := slices.DeleteFunc(c.uncopied(t), func(stretch archived.Claim) bool { return failed[start(stretch)] >= maxProbes })
+		if len(lacked) == 0 || ctx.Err() != nil {
+			return failure
+		}
+		next := slices.MinFunc(lacked, func(a, b archived.Claim) int { return failed[start(a)] - failed[start(b)] })
+		from := start(next)
+		if _, busy := c.w.mending.LoadOrStore(next.Group, true); busy { // both sides of a split have the parent's volumes
+			failed[from] = maxProbes
 			continue
 		}
-		label, err := t.copyVolume(ctx, tap.WithArchived, chain, lacked, bytes)
-		c.w.mending.Delete(lacked.Group)
-		return label.First != 0, err
+		if failed[from] > 0 {
+			next.First += rand.N(next.Last - next.First + 1)
+		}
+		label, err := t.copyVolume(ctx, tap.WithArchived, chain, next, bytes)
+		c.w.mending.Delete(next.Group)
+		switch failure = cmp.Or(failure, err); {
+		case t.ended() != nil: // it is this store that fails
+			return err
+		case label.First != 0:
+		case err == nil: // the records have been read meanwhile
+			failed[from] = maxProbes
+		default:
+			failed[from]++
+		}
 	}
-	return false, nil
 }
+
+// maxProbes bounds the failed tries at one stretch, in one call of copyLacked.
+const maxProbes = 3
 
 // DueVolumes returns the task that stores closed volumes, or one that the group's archive lacks. It is like DueBase.
 func (c *Copier) DueVolumes(ctx context.Context) func() error {

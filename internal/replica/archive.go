@@ -20,6 +20,13 @@ const (
 	archiveEighths   = 3
 )
 
+// A primary that cannot read a volume back steps aside for asideFor, if the others can read that volume's head.
+// It waits blindPatience, or if it has read the head too, as all may fail alike, lamePatience.
+const (
+	blindPatience, lamePatience = 10 * time.Second, time.Minute
+	asideFor                    = 10 * time.Minute
+)
+
 var errNoFetcher = errors.New("this replica cannot read a store")
 
 // An archivist is a replica's part in its group's archive.
@@ -33,6 +40,7 @@ type archivist struct {
 	rejected uint64
 	waited   time.Duration // since when the primary has wanted to raise the local floor, or 0
 	local    wire.Commit   // what that was then
+	failing  time.Duration // since when the primary has wanted to read a volume back, and failed; or 0
 	why      error         // the last volume was rejected; nil once one has been proved
 }
 
@@ -54,16 +62,18 @@ func (a *archivist) tick() {
 	n, t := a.node, a.node.term
 	a.cache.Tick(n.applied.archive.List)
 	if t != a.term {
-		a.term, a.logging = t, false
+		a.term, a.logging, a.failing = t, false, 0
 		a.prover.Restart()
 	}
 	a.watchProgress()
 	next := n.applied.archive.Next()
 	if next == nil || !n.serving() {
 		a.prover.Work(nil, false)
+		a.failing = 0
 		return
 	}
 	outcome := a.prover.Work(next, t != nil && a.wanted(next.Commit))
+	a.watchFailures(next, outcome)
 	if t == nil && outcome == coldlog.Unsound { // only the primary's word counts, and this replica's read may have been a bad one
 		a.prover.Retry()
 	}
@@ -78,6 +88,23 @@ func (a *archivist) tick() {
 			a.logging = false
 		}
 	})
+}
+
+// watchFailures has a primary step aside that alone keeps the log from moving to the archive.
+func (a *archivist) watchFailures(next *archived.Volume, outcome coldlog.Outcome) {
+	n, patience := a.node, lamePatience
+	if a.prover.Vouches() == 0 {
+		patience = blindPatience
+	}
+	switch now := n.host.Now(); {
+	case a.waited == 0 || outcome != coldlog.Unfinished || a.prover.Trouble() == nil:
+		a.failing = 0
+	case a.failing == 0:
+		a.failing = now
+	case now-a.failing >= patience && n.config.Replicas-1-len(a.doubters(next)) > n.config.Replicas/2:
+		a.failing = now
+		_ = n.vsr.StepAside(asideFor) // it fails while another handover is under way
+	}
 }
 
 func (a *archivist) watchProgress() {

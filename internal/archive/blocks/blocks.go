@@ -34,6 +34,9 @@ var (
 	ErrDamaged = errors.New("damaged")
 )
 
+// ErrWithheld says that a store which answers will not hand out one object. It may be intact, so nobody may skip it for that.
+var ErrWithheld = errors.New("withheld")
+
 var (
 	le         = binary.LittleEndian
 	compressor = sync.OnceValue(func() *zstd.Encoder {

@@ -37,7 +37,7 @@ type ObjectError struct {
 }
 
 func (e *ObjectError) Error() string {
-	if IsDamage(e.Err) {
+	if IsUnreadable(e.Err) {
 		return fmt.Sprintf("%s is %v", e.Name, e.Err)
 	}
 	return fmt.Sprintf("reading %s: %v", e.Name, e.Err)
@@ -49,6 +49,9 @@ func (e *ObjectError) Unwrap() error { return e.Err }
 func IsDamage(err error) bool {
 	return errors.Is(err, blocks.ErrMissing) || errors.Is(err, blocks.ErrDamaged)
 }
+
+// IsUnreadable is IsDamage, but also for an object that the store withholds. Asking again or elsewhere will not help either.
+func IsUnreadable(err error) bool { return IsDamage(err) || errors.Is(err, blocks.ErrWithheld) }
 
 // Open takes the store's answer, and returns one of the parts or an ObjectError. The content does not keep the answer's memory.
 func (r Range) Open(part int, stored []byte, err error) (*Content, error) {
@@ -112,6 +115,9 @@ func ReadFrom(s Source, l *Label, op vsr.Op, bytes int64) ([]vsr.Entry, error) {
 		bytes -= rows[count].Bytes
 	}
 	entries, err := r.Entries(rows[:count]...)
+	for ; IsUnreadable(err) && count > 1; entries, err = r.Entries(rows[:count]...) { // those before the damage can be given
+		count /= 2
+	}
 	if err != nil {
 		return nil, err
 	}

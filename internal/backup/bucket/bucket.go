@@ -24,6 +24,9 @@ var (
 )
 
 var (
+	// ErrDenied and ErrCold are each a blocks.ErrWithheld. Amazon's S3 also denies a missing object to keys that may not list the bucket.
+	ErrDenied = fmt.Errorf("%w: denied or missing", blocks.ErrWithheld)
+	ErrCold   = fmt.Errorf("%w: in a cold storage class, from which it must be restored", blocks.ErrWithheld)
 	// ErrChanged says that a Swap did not find the old contents.
 	ErrChanged = errors.New("it is not as this process last saw it")
 	// ErrUnconditional says that a server cannot do a Swap.

@@ -7,16 +7,21 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"corvale.example/harrowgate/internal/archive/blocks"
 	"corvale.example/harrowgate/internal/lab/s3test"
 )
 
@@ -187,5 +192,68 @@ func TestDeletingAMissingObjectSucceedsWhereTheServerRefusesThat(t *testing.T) {
 		if err := standIn(t, s3test.Refusal(http.StatusNotFound, code)).Delete(t.Context(), "catalog.spare"); (err == nil) != succeeds {
 			t.Errorf("the answer %s gives %v", code, err)
 		}
+	}
+}
+
+func TestADeniedOrColdObjectIsWithheldAndNotMissing(t *testing.T) {
+	for code, want := range map[string]error{"AccessDenied": ErrDenied, "InvalidObjectState": ErrCold, "InvalidAccessKeyId": nil} {
+		_, err := standIn(t, s3test.Refusal(http.StatusForbidden, code)).GetRange(t.Context(), "log/1", 0, 1)
+		if err == nil || errors.Is(err, ErrMissing) || errors.Is(err, blocks.ErrWithheld) != (want != nil) || want != nil && !errors.Is(err, want) {
+			t.Errorf("the answer %s gives %v", code, err)
+		}
+	}
+}
+
+// The next connection looks the store's name up again.
+func TestAConnectionOnWhichTheServerFailsIsGivenUp(t *testing.T) {
+	var first atomic.Pointer[string]
+	s := standIn(t, func(w http.ResponseWriter, r *http.Request) {
+		if first.CompareAndSwap(nil, &r.RemoteAddr); *first.Load() == r.RemoteAddr {
+			s3test.Refusal(http.StatusServiceUnavailable, "ServiceUnavailable")(w, r)
+		} else {
+			w.WriteHeader(http.StatusNoContent)
+		}
+	})
+	if err := Patient(s, time.Minute).Delete(t.Context(), "log/1"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAFoldersNewObjectsBelongToTheStoresUsers(t *testing.T) {
+	const service = 65534
+	for mode, want := range map[fs.FileMode][2]fs.FileMode{0o755: {0o700, 0o600}, 0o750 | fs.ModeSetgid: {0o750, 0o640}} {
+		root, owner := t.TempDir(), os.Geteuid()
+		if owner == 0 && os.Chown(root, service, service) == nil {
+			owner = service
+		}
+		if err := errors.Join(os.Chmod(root, mode), open(t, root).Put(t.Context(), "holds/other", nil)); err != nil {
+			t.Fatal(err)
+		}
+		for i, name := range []string{"holds", "holds/other"} {
+			info, err := os.Stat(filepath.Join(root, name))
+			if err != nil {
+				t.Fatal(err)
+			} else if uid := int(info.Sys().(*syscall.Stat_t).Uid); info.Mode().Perm() != want[i] || uid != owner {
+				t.Errorf("in a folder of user %d with the mode %v, %s is user %d's, with %v", owner, mode, name, uid, info.Mode())
+			}
+		}
+	}
+}
+
+func TestAFileThatIsBeingWrittenStaysWhateverThisMachinesClockSays(t *testing.T) {
+	root := t.TempDir()
+	s, other, dead := open(t, root), filepath.Join(root, partialFolder, "other@1"), filepath.Join(root, partialFolder, "dead@1")
+	old := time.Now().Add(-2 * abandonedAfter)
+	if err := errors.Join(s.Put(t.Context(), "a", nil), os.WriteFile(other, nil, 0o600), os.WriteFile(dead, nil, 0o600), os.Chtimes(dead, old, old)); err != nil {
+		t.Fatal(err)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(old.Add(4 * abandonedAfter))) // so the process's clock is two hours ahead of the file system's
+		if err := s.Put(t.Context(), "b", nil); err != nil {
+			t.Error(err)
+		}
+	})
+	if left, _ := filepath.Glob(filepath.Join(root, partialFolder, "*")); !slices.Equal(left, []string{other}) {
+		t.Errorf("it leaves %q", left)
 	}
 }

@@ -107,13 +107,17 @@ func partialPrefix(name string) string { return path.Base(name) + "@" }
 func replace(dir *os.Root, name string, mode fs.FileMode, data []byte, moved func(), check func(partial string) error) error {
 	own := partialPrefix(name) + rand.Text()
 	partial := path.Join(partialFolder, own)
-	err := makeDir(dir, partialFolder)
+	root, err := dir.Stat(".")
 	if err == nil {
-		_ = removePartial(dir, func(file fs.FileInfo) bool { return time.Since(file.ModTime()) > abandonedAfter })
+		err = makeDir(dir, root, partialFolder)
+	}
+	if err == nil {
 		err = writeFile(dir, partial, mode, data, moved)
 	}
 	if err == nil {
-		err = errors.Join(check(own), makeDir(dir, path.Dir(name)))
+		removeAbandoned(dir, partial)
+		adopt(dir, root, partial, mode)
+		err = errors.Join(check(own), makeDir(dir, root, path.Dir(name)))
 	}
 	if err == nil {
 		err = dir.Rename(partial, name)
@@ -123,6 +127,13 @@ func replace(dir *os.Root, name string, mode fs.FileMode, data []byte, moved fun
 		return err
 	}
 	return syncDir(dir, path.Dir(name))
+}
+
+// removeAbandoned goes by the date of a file that has just been written, since a file server's clock need not agree with this machine's.
+func removeAbandoned(dir *os.Root, fresh string) {
+	if now, err := dir.Stat(fresh); err == nil {
+		_ = removePartial(dir, func(file fs.FileInfo) bool { return now.ModTime().Sub(file.ModTime()) > abandonedAfter })
+	}
 }
 
 func removePartial(dir *os.Root, chosen func(fs.FileInfo) bool) error {
@@ -154,14 +165,17 @@ func writeFile(dir *os.Root, name string, mode fs.FileMode, data []byte, moved f
 }
 
 // makeDir makes a directory and its parents, durably.
-func makeDir(dir *os.Root, name string) error {
+func makeDir(dir *os.Root, root fs.FileInfo, name string) error {
 	if _, err := dir.Stat(name); name == "." || !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := makeDir(dir, path.Dir(name)); err != nil {
+	if err := makeDir(dir, root, path.Dir(name)); err != nil {
 		return err
 	}
-	if err := dir.Mkdir(name, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+	err := dir.Mkdir(name, 0o700)
+	if err == nil {
+		adopt(dir, root, name, 0o700)
+	} else if !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	return syncDir(dir, path.Dir(name))

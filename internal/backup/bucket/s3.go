@@ -66,7 +66,7 @@ func openS3(u *url.URL) (Store, error) {
 	s := &s3{bucket: u.Host, prefix: strings.TrimPrefix(strings.Trim(u.Path, "/")+"/", "/")}
 	s.url = (&url.URL{Scheme: "s3", Host: s.bucket, Path: strings.TrimSuffix("/"+s.prefix, "/"), RawQuery: "endpoint=" + endpoint.Scheme + "://" + endpoint.Host + "&region=" + url.QueryEscape(region)}).String()
 	s.client, err = minio.New(endpoint.Host, &minio.Options{
-		Creds: credentials.NewStaticV4(id, secret, os.Getenv("AWS_SESSION_TOKEN")), Secure: secure, Region: region, Transport: conditionalTransport{checkedTransport{watchedTransport{transport}}}, MaxRetries: tries,
+		Creds: credentials.NewStaticV4(id, secret, os.Getenv("AWS_SESSION_TOKEN")), Secure: secure, Region: region, Transport: conditionalTransport{checkedTransport{watchedTransport{&renewingTransport{RoundTripper: transport, closeIdle: transport.CloseIdleConnections}}}}, MaxRetries: tries,
 	})
 	return s, err
 }
@@ -136,9 +136,14 @@ func (s *s3) get(ctx context.Context, name string) (_ []byte, tag string, err er
 
 // markMissing is markRefusal for a request that names an object which should be there.
 func markMissing(err error) error {
-	// The library gives that code also to a proxy's own 404, which has no XML and says nothing of the object.
-	if refusal := minio.ToErrorResponse(err); refusal.Code == minio.NoSuchKey && refusal.XMLName.Local != "" {
+	switch refusal := minio.ToErrorResponse(err); {
+	case refusal.XMLName.Local == "": // the library also gives these codes to a proxy's own answer, which says nothing of the object
+	case refusal.Code == minio.NoSuchKey:
 		return ErrMissing
+	case refusal.Code == minio.AccessDenied:
+		return fmt.Errorf("%w (%w)", ErrDenied, err)
+	case refusal.Code == "InvalidObjectState":
+		return ErrCold
 	}
 	return markRefusal(err)
 }
@@ -201,9 +206,9 @@ func (s *s3) List(ctx context.Context, prefix, after string) iter.Seq2[string, e
 }
 
 func (s *s3) Delete(ctx context.Context, name string) error {
-	err := markMissing(s.client.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{}))
-	if errors.Is(err, ErrMissing) { // Amazon reports success, and Google does not
+	err := s.client.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{})
+	if errors.Is(markMissing(err), ErrMissing) { // Amazon reports success, and Google does not
 		return nil
 	}
-	return err
+	return markRefusal(err)
 }

@@ -7,6 +7,8 @@ import (
 	"io"
 	"mime"
 	"net/http"
+	"sync/atomic"
+	"time"
 )
 
 // maxListing bounds one page of a listing. A thousand of the longest names that S3 allows take about 4 MiB.
@@ -40,4 +42,24 @@ func (t checkedTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	response.Body = io.NopCloser(bytes.NewReader(page))
 	return response, nil
+}
+
+// renewPause is the least time between two renewals of a store's connections.
+const renewPause = time.Second
+
+// A renewingTransport drops its connections after a server's error. A name is looked up only for a new connection, so
+// a front end that keeps its connections open and fails every request would otherwise hide the address that has replaced it.
+type renewingTransport struct {
+	http.RoundTripper
+	closeIdle func()
+	renewed   atomic.Pointer[time.Time]
+}
+
+func (t *renewingTransport) RoundTrip(r *http.Request) (*http.Response, error) {
+	response, err := t.RoundTripper.RoundTrip(r)
+	if last := t.renewed.Load(); err == nil && response.StatusCode >= http.StatusInternalServerError && (last == nil || time.Since(*last) >= renewPause) {
+		t.renewed.Store(new(time.Now()))
+		response.Body = watchedBody{watchedReader{response.Body, func(int) {}}, t.closeIdle} // once this one is idle too
+	}
+	return response, err
 }

@@ -57,7 +57,7 @@ This cannot be undone, so first try "archive switch" with any other backup.`,
 		if err != nil {
 			return err
 		}
-		if store, err := bucket.Open(*gone); err == nil && *gone != "" {
+		if store, err := bucket.Open(*gone); err == nil && *gone != "" { // without keys for it, the URL is taken as status shows it
 			*gone = store.String()
 		}
 		spans, remedies := []lostSpan{}, make([]groupRemedy, len(op.Groups))
@@ -98,7 +98,7 @@ func writeLostSpans(w io.Writer, store bucket.Store, spans []lostSpan, remedies 
 
 // findRemedy fails unless all that it would give up is lost by the replicas' word too, and no following backup says that it has a copy.
 func findRemedy(ctx context.Context, op *cli.Operator, group int, from *backup.Archive, gone string) (r groupRemedy, _ error) {
-	client, here := op.Groups[group], from.Store.String()
+	client, isHere := op.Groups[group], func(store string) bool { return archived.SameStore(store, from.Store.String()) }
 	asking, cancel := context.WithTimeout(ctx, op.Timeout)
 	defer cancel()
 	primary, err := client.Primary(asking)
@@ -110,19 +110,19 @@ func findRemedy(ctx context.Context, op *cli.Operator, group int, from *backup.A
 	from.Damaged = append(from.Damaged, damagedObjects(client.Status(asking))...)
 	list, spent, err := askVolumes(ctx, op, group)
 	if err == nil {
-		r.Remedy, err = from.Remedy(ctx, list.Proved(), spent, func(v archived.Volume) bool { return v.Store == here || v.Store == gone })
+		r.Remedy, err = from.Remedy(ctx, list.Proved(), spent, func(v archived.Volume) bool { return isHere(v.Store) || archived.SameStore(v.Store, gone) })
 	}
 	if r.list = list; err != nil || len(r.Lacks) == 0 {
 		return r, err
 	}
 	for _, b := range primary.Backups {
-		if b.To != here && b.To != gone && b.HasArchive() {
+		if !isHere(b.To) && !archived.SameStore(b.To, gone) && b.HasArchive() {
 			return r, fmt.Errorf(`the backup to %q has every archived record, as far as it knows; run "harrowgate archive switch" with that URL, or "backup verify" if that fails`, b.To)
 		}
 	}
 	askedGone := false
 	for _, l := range r.Lacks {
-		isGone := list.Proved()[archived.Search(list.Proved(), l.Last)].Store != here
+		isGone := !isHere(list.Proved()[archived.Search(list.Proved(), l.Last)].Store)
 		if !isGone || !askedGone { // each question to a store that is gone may take seconds
 			if err := client.ConfirmLost(ctx, l.Last, isGone); err != nil {
 				return r, err

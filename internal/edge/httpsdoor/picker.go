@@ -101,7 +101,9 @@ func (p *picker) read() error {
 			p.walks, p.fetch.View, p.fetch.After = true, a.View, a.Floor
 			return nil
 		}
-		if a.Result != wire.OK {
+		if a.Result == wire.Damaged {
+			return damagedError(a.Data)
+		} else if a.Result != wire.OK {
 			return pickRefused(a.Result)
 		}
 		if p.walks {
@@ -110,6 +112,11 @@ func (p *picker) read() error {
 		return p.take(a, askedAt)
 	}
 }
+
+// A damagedError has a replica's words for records that the archive cannot give.
+type damagedError string
+
+func (e damagedError) Error() string { return string(e) }
 
 func pickRefused(result wire.Result) error {
 	if result == wire.Forbidden {

@@ -88,6 +88,10 @@ func (c *call) answer(result wire.Result, r *response) {
 
 // fail responds to a request that the edge itself turns down.
 func (c *call) fail(err error) {
+	if damage, is := errors.AsType[damagedError](err); is {
+		c.answer(wire.Damaged, failure(wire.Damaged, string(damage)))
+		return
+	}
 	reason := edge.Reason(err)
 	r := failure(wire.Invalid, reason.Text)
 	if reason.Code != wire.CodeBusy && c.refusal == nil { // the core has noted a refused connection

@@ -125,6 +125,41 @@ func TestAnArchiveThatHangsHoldsUpOnlyTheReadersOfItsRecords(t *testing.T) {
 	}
 }
 
+func TestAPrimaryThatAloneCannotReadTheArchiveStepsAside(t *testing.T) {
+	t.Parallel()
+	withArchive(t, 0, func(w *World, a *archive) {
+		blind, local := w.primary(), w.oracle.reference.LocalFloor()
+		a.store.blind[blind.index] = w.now + time.Hour
+		w.fillArchive(archiveBudget / 8)
+		w.await(time.Minute, func() string {
+			if w.primary() == blind || w.oracle.reference.LocalFloor() == local {
+				return "nothing moves to the archive"
+			}
+			return ""
+		})
+		w.fillArchive(2 * archiveBudget)
+		delete(a.store.blind, blind.index)
+	})
+}
+
+// Its edge then asks another replica, and does not wait for the request to fail.
+func TestAReplicaThatTheArchiveDoesNotAnswerSoonSaysSoAtOnce(t *testing.T) {
+	t.Parallel()
+	withArchive(t, 0, func(w *World, a *archive) {
+		w.runFor(time.Minute) // so that the caches are empty
+		m := w.machines[(w.primary().index+1)%len(w.machines)]
+		a.store.hungUntil = w.now + 10*time.Second
+		first, _ := w.ask(m, wire.Fetch{})
+		w.runFor(2 * time.Second)
+		later, took := w.ask(m, wire.Fetch{})
+		w.expect(first.Result == wire.Unfetched && len(first.Data) == 0, "it has patience at first")
+		w.expect(later.Result == wire.Unfetched && len(later.Data) > 0 && took < 20*ms, "then it gives a reason at once")
+		w.runFor(10 * time.Second)
+		served, _ := w.ask(m, wire.Fetch{})
+		w.expect(served.Count > 0, "it serves once the store answers")
+	})
+}
+
 func TestAStrayRecordDoesNotHoldTheArchive(t *testing.T) {
 	t.Parallel()
 	p := calmPlan()

@@ -96,11 +96,12 @@ func (s Status) whyArchiveWaits() string {
 		return ""
 	}
 	for _, b := range s.Backups {
-		if b.To == s.Retention.Archive && (b.Silent || b.Trouble != "") {
-			return ", since its backup has stopped or is failing"
-		} else if b.To == s.Retention.Archive {
+		if archived.SameStore(b.To, s.Retention.Archive) && !b.Silent && b.Trouble == "" {
 			return ""
 		}
+	}
+	if slices.ContainsFunc(s.Backups, func(b Backup) bool { return archived.SameStore(b.To, s.Retention.Archive) }) {
+		return ", since its backup has stopped or is failing"
 	}
 	return fmt.Sprintf(", since no backup follows to %q", s.Retention.Archive)
 }

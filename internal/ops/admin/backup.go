@@ -285,12 +285,15 @@ func (b Backup) Warnings() (warnings []string) {
 // backupMetrics are of the backup that stands worst.
 func backupMetrics(backups []Backup) []telemetry.Metric {
 	var worst Backup
+	var failing bool
 	for _, b := range backups {
+		failing = failing || b.Trouble != "" || b.Uncopied > 0
 		worst.BehindMS, worst.RecentGap = max(worst.BehindMS, b.BehindMS), worst.RecentGap || b.RecentGap
 	}
 	return []telemetry.Metric{
 		telemetry.Gauge("backups", "Following backups that the primary expects.", len(backups)),
 		telemetry.Gauge("backup_behind_seconds", "How far the slowest of them is behind.", float64(worst.BehindMS)/1000),
+		telemetry.Flag("backup_failing", "Whether one reports a failure, or has yet to copy archived records.", failing),
 		telemetry.Flag("backup_gap", "Whether one has, within a day, missed a part of the log for good.", worst.RecentGap),
 	}
 }

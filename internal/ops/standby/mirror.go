@@ -23,7 +23,6 @@ import (
 	"corvale.example/harrowgate/internal/ops/salvage"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/blocklist"
-	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/past"
 	"corvale.example/harrowgate/internal/replica/store"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -299,7 +298,7 @@ func (m *mirror) close() (err error) {
 func (m *mirror) empty() error {
 	_ = m.close()
 	m.standing.Store(&Standing{})
-	m.stock.note(nil, broker.Archiving{})
+	m.stock.forget()
 	files, _ := os.ReadDir(m.config.DataDir())
 	for _, file := range files {
 		if !file.IsDir() {

@@ -15,10 +15,10 @@ const (
 	// A replica looks for its archived records once in stockPeriod, and when an operator asks. The operator waits stockPatience for that.
 	stockPeriod   = 24 * time.Hour
 	stockPatience = 3 * time.Second
-	// A look may list millions of objects. So one that took longer than cheapLook is not repeated within lookRest times its length,
-	// or within its own length if something was wrong.
-	cheapLook = stockPatience
-	lookRest  = 100
+	// A look may list millions of objects. So an operator's wish repeats one that took longer than stockPatience only after lookRest times its length.
+	// While something is wrong the replica looks again by itself, after troubleRest times that length, and at least leastRest.
+	lookRest, troubleRest = 100, 10
+	leastRest             = 5 * time.Second
 
 	unchecked = "looking for its archived records in the backup"
 )
@@ -29,32 +29,37 @@ type stocktaker struct {
 	wake chan struct{} // holds a wish for a look
 
 	mu      sync.Mutex
-	archive *backup.Archive // nil while the replica has no whole copy
+	archive *backup.Archive // nil until the replica has a whole copy, and has opened the backup
 	state   broker.Archiving
 	copies  int // counts the times that the replica has lost its copy
 	looked  bool
 	lacks   backup.Lacks
 	err     error
 	next    chan struct{} // is closed at the end of the next look that begins
-	resting bool
+	// No look begins before cheap for an operator, or before retry because something is wrong.
+	cheap, retry time.Time
 }
 
 func newStocktaker() *stocktaker {
 	return &stocktaker{wake: make(chan struct{}, 1), next: make(chan struct{})}
 }
 
-// note takes the replica's present state, or with no archive that it has none.
+// note takes the state of a replica that has a whole copy.
 func (s *stocktaker) note(archive *backup.Archive, state broker.Archiving) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if archive == nil && s.archive != nil {
-		s.copies, s.looked = s.copies+1, false
-	}
-	if s.archive, s.state = archive, state; archive != nil && len(state.Proved()) == 0 {
+	if s.archive, s.state = archive, state; len(state.Proved()) == 0 {
 		s.looked, s.lacks, s.err = true, nil, nil
-	} else if archive != nil && s.problemLocked() != "" {
+	} else if s.problemLocked() != "" && time.Now().After(s.retry) {
 		s.ask()
 	}
+}
+
+// forget follows the loss of the replica's copy. The next may be of another state.
+func (s *stocktaker) forget() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.archive, s.copies, s.looked, s.lacks, s.retry = nil, s.copies+1, false, nil, time.Time{}
 }
 
 func (s *stocktaker) ask() {
@@ -87,7 +92,7 @@ func (s *stocktaker) problemLocked() string {
 // refresh waits a while for a new look, unless the last was too costly to be repeated yet.
 func (s *stocktaker) refresh(ctx context.Context) {
 	s.mu.Lock()
-	next, needless := s.next, s.resting || len(s.state.Proved()) == 0
+	next, needless := s.next, time.Now().Before(s.cheap) || len(s.state.Proved()) == 0
 	s.mu.Unlock()
 	if needless {
 		return
@@ -108,49 +113,33 @@ func (s *stocktaker) run(ctx context.Context) {
 		case <-s.wake:
 		case <-time.After(stockPeriod):
 		}
-		began := time.Now()
-		whole := s.look(ctx)
-		switch took := time.Since(began); {
-		case took <= cheapLook:
-		case whole:
-			s.rest(ctx, min(lookRest*took, stockPeriod))
-		default:
-			s.rest(ctx, took)
-		}
+		s.look(ctx)
 	}
 }
 
-// look reports whether the store has everything.
-func (s *stocktaker) look(ctx context.Context) (whole bool) {
+func (s *stocktaker) look(ctx context.Context) {
 	s.mu.Lock()
 	archive, state, copies, done := s.archive, s.state, s.copies, s.next
-	s.next = make(chan struct{})
+	if s.next = make(chan struct{}); archive != nil {
+		s.cheap, s.retry = time.Time{}, time.Now().Add(stockPeriod) // until this look has ended
+	}
 	s.mu.Unlock()
 	defer close(done)
 	if archive == nil {
-		return false
+		return
 	}
+	began := time.Now()
 	lacks, err := archive.Lacks(ctx, state.Proved(), state.Spent)
+	took := time.Since(began)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if copies == s.copies {
-		if s.looked, s.err = true, err; err == nil { // a store that falls silent still lacks what it lacked
-			s.lacks = lacks
-		}
+	if copies != s.copies {
+		return
 	}
-	return err == nil && len(lacks) == 0
-}
-
-func (s *stocktaker) rest(ctx context.Context, d time.Duration) {
-	set := func(resting bool) {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.resting = resting
+	if s.looked, s.err, s.retry = true, err, time.Now().Add(leastRest); err != nil {
+		return // a store that falls silent still lacks what it lacked
 	}
-	set(true)
-	defer set(false)
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
+	if s.lacks, s.retry = lacks, time.Now().Add(max(troubleRest*took, leastRest)); took > stockPatience {
+		s.cheap = time.Now().Add(min(lookRest*took, stockPeriod))
 	}
 }

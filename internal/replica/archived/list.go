@@ -11,6 +11,7 @@ import (
 	"errors"
 	"slices"
 	"sort"
+	"strings"
 
 	"corvale.example/harrowgate/internal/archive/volume"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -178,6 +179,13 @@ func (l List) Stores() (stores []string) {
 		}
 	}
 	return stores
+}
+
+// SameStore reports whether two URLs lead to one store. The region of an S3 store only signs its requests, and may come from each process's environment.
+func SameStore(a, b string) bool {
+	a, _, _ = strings.Cut(a, "&region=")
+	b, _, _ = strings.Cut(b, "&region=")
+	return a == b
 }
 
 // Needs is what a group's primary tells every backup about one store of its archive.

@@ -281,6 +281,7 @@ func (c *Cache) start(lane *lane) {
 		j := t.queue[0]
 		t.queue[0], t.queue = job{}, t.queue[1:]
 		c.requests, t.requests, t.bytes = c.requests+1, t.requests+1, t.bytes+j.bytes
+		lane.ask(c.now())
 		request, contents, errs := requestOf(j.store, j.parts), make([]*volume.Content, len(j.parts)), make([]error, len(j.parts))
 		c.stats.Requests, c.stats.Bytes = c.stats.Requests+1, c.stats.Bytes+uint64(request.Length)
 		c.fetch(request, func(stored []byte, err error) {
@@ -289,6 +290,9 @@ func (c *Cache) start(lane *lane) {
 			}
 		}, func() {
 			c.requests, t.requests, t.bytes = c.requests-1, t.requests-1, t.bytes-j.bytes
+			if errs[0] == nil || volume.IsUnreadable(errs[0]) {
+				lane.hear(c.now())
+			}
 			c.land(j, contents, errs)
 			c.start(lane)
 		})
@@ -324,7 +328,7 @@ func (c *Cache) note(j job, errs []error) {
 	c.stats.Trouble = nil
 	for i, err := range errs {
 		switch {
-		case volume.IsDamage(err):
+		case volume.IsUnreadable(err):
 			c.stats.Damage, c.damaged, c.rechecked = err, job{store: j.store, volume: j.volume, parts: j.parts[i : i+1]}, c.now()
 		case err != nil:
 			c.stats.Trouble = err

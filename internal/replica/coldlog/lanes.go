@@ -1,10 +1,40 @@
 package coldlog
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// maxSilence is how long a store may owe a replica an answer before that replica's readers are sent to the others.
+const maxSilence = 2 * time.Second
 
 // A lane has the requests to one store, so one that hangs holds up no other. Narrow readers go first.
 // Neither they nor wide ones may take more than three quarters of it, so neither waits for the other's requests to end.
-type lane struct{ narrow, wide turns }
+type lane struct {
+	narrow, wide turns
+	owes         bool // the store has not answered since a request began
+	since        time.Duration
+}
+
+func (l *lane) ask(now time.Duration) {
+	if !l.owes {
+		l.owes, l.since = true, now
+	}
+}
+
+// hear follows a request that the store has answered.
+func (l *lane) hear(now time.Duration) { l.owes, l.since = l.narrow.requests+l.wide.requests > 0, now }
+
+// Silence returns an error if a Log lacks a part of a store that has long given this replica no answer. A request takes much longer to fail.
+func (c *Cache) Silence(l *Log) error {
+	for i := range l.needed {
+		if lane := c.lanes[l.needed[i].store]; lane != nil && lane.owes && c.now()-lane.since >= maxSilence {
+			return fmt.Errorf("the archive %s has not answered this replica for %v", l.needed[i].store, (c.now() - lane.since).Round(time.Second))
+		}
+	}
+	return nil
+}
 
 // turns are the requests of one kind of reader.
 type turns struct {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 
+	"corvale.example/harrowgate/internal/archive/blocks"
 	"corvale.example/harrowgate/internal/archive/volume"
 	"corvale.example/harrowgate/internal/proto/cursor"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -68,6 +69,8 @@ func (l *Log) Lacks() bool { return len(l.needed) > 0 }
 func (l *Log) Failure(unpacking wire.Commit) error {
 	if l.failure == nil {
 		return nil
+	} else if errors.Is(l.failure, blocks.ErrWithheld) { // its records may be intact, so no cursor leads past them
+		return fmt.Errorf("the next records are %w", l.failure)
 	}
 	v, past := l.decoder.View(), wire.Place{After: cmp.Or(unpacking, l.lost)} // the records between a parcel's and the parcel itself may be sound
 	if at := slices.IndexFunc(v.Parcels, func(p logread.Parcel) bool { return p.Last == unpacking }); at >= 0 {
@@ -219,7 +222,7 @@ func (l *Log) Find(op vsr.Op, prefixes [][]byte) logread.Stretch {
 		s.Ops, s.Sparse, s.Cost, err = r.Find(prefixes)
 	}
 	switch {
-	case volume.IsDamage(err) && r.Head != nil: // the entries may be sound
+	case volume.IsUnreadable(err) && r.Head != nil: // the entries may be sound
 		l.found = dense
 	case err != nil:
 		s.Err = l.fail(v, err)

@@ -156,7 +156,7 @@ func (p *Prover) compare(v *archived.Volume) error {
 
 func (p *Prover) conclude(finished bool, err error) {
 	switch p.trouble = err; {
-	case volume.IsDamage(err) || errors.Is(err, errOtherLog):
+	case volume.IsUnreadable(err) || errors.Is(err, errOtherLog):
 		p.outcome = Unsound
 	case err != nil:
 		p.resume = p.host.Now() + proofPause

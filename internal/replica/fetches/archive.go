@@ -1,6 +1,7 @@
 package fetches
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -79,18 +80,19 @@ func (s *Scheduler) visited(r *read, v archiveVisit) {
 		s.startPasses()
 	})
 	stuck := a.Result == wire.RetryLater || a.Result == wire.OK && a.Through == r.After && !a.Full
-	waits := v.log.Lacks() && (stuck || v.wide && a.Result == wire.OK && !a.Full) && s.host.Now() < r.began+storePatience
+	silence := s.config.Archive.Silence(v.log)
+	waits := v.log.Lacks() && silence == nil && (stuck || v.wide && a.Result == wire.OK && !a.Full) && s.host.Now() < r.began+storePatience
 	if r.lacked = nil; waits {
 		r.lacked = v.log
 	}
-	switch failure := v.failure; {
+	switch failure := cmp.Or(v.failure, silence); {
 	case r.link.Send == nil:
 	case waits && p.wait == nil: // it has come meanwhile
 		s.advanceRead(r)
 	case waits:
 		s.parked = append(s.parked, p)
 		return
-	case stuck && volume.IsDamage(failure):
+	case stuck && volume.IsUnreadable(failure):
 		s.refuseFor(r, wire.Damaged, failure.Error())
 	case stuck && failure != nil:
 		s.refuseFor(r, wire.Unfetched, failure.Error())

@@ -44,14 +44,14 @@ func (s *stores) read(r coldlog.Request) ([]byte, error) {
 	}
 	store := known.(bucket.Store)
 	data, err := store.GetRange(s.life, r.Name, r.Offset, r.Length)
-	if !errors.Is(err, bucket.ErrMissing) {
+	if !errors.Is(err, bucket.ErrMissing) && !errors.Is(err, bucket.ErrDenied) {
 		return data, err
 	}
-	// A file system that is not mounted lacks every object, and none of them is lost.
+	// A file system that is not mounted lacks every object, and wrong keys are denied every one. That says nothing of any object.
 	if _, failure := store.GetRange(s.life, catalog.Name, 0, 1); errors.Is(failure, bucket.ErrMissing) {
 		return nil, fmt.Errorf("this machine finds no backup in %v", store)
 	} else if failure != nil {
-		return nil, failure
+		return nil, errors.New(failure.Error()) // which is no longer a bucket.ErrDenied
 	}
 	return nil, err
 }
@@ -119,7 +119,7 @@ func (b backend) Relist(ctx context.Context, encoded [][]byte) error {
 func (b backend) takeOffer(ctx context.Context, offer *admin.Offer) bool {
 	var commands []byte
 	var state broker.Archiving
-	if b.enter(func() { state = b.node.Archive().Archiving }); offer.Store != state.Store || len(offer.Labels) == 0 {
+	if b.enter(func() { state = b.node.Archive().Archiving }); !archived.SameStore(offer.Store, state.Store) || len(offer.Labels) == 0 {
 		return false
 	}
 	for _, label := range offer.Labels {

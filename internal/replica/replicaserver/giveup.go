@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"corvale.example/harrowgate/internal/archive/volume"
+	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/replica/archived"
@@ -22,7 +23,7 @@ func (b backend) TryEntry(ctx context.Context, op vsr.Op) (lost bool, _ error) {
 		return false, fmt.Errorf("%w: it does not have entry %d in the archive", admin.ErrNotFound, op)
 	}
 	_, err := volume.ReadFrom((&stores{life: ctx}).direct(volumes[at].Store), &volumes[at].Label, op, 1)
-	if volume.IsDamage(err) {
+	if volume.IsDamage(err) || errors.Is(err, bucket.ErrDenied) { // the operator's own keys have shown which
 		return true, nil
 	}
 	return false, operatorError(err)
