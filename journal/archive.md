@@ -132,9 +132,9 @@ The run with returning gateways ended before its audit: an edge dropped a write,
 ## What remains
 
 1. **The missed targets,** beginning with a profile of the return. A store that hangs for 60 s has not been timed on an idle machine, nor a first answer with thirty days of volumes.
-2. **Giving a lost volume up.** A reader can pass it by the cursor in its error. But the keeper cannot, so stray records in it hold the floor until `--max-age` passes them. Releasing just their topics needs the volume's index, which may be lost too.
-3. **An index that is lost together with some of its entries.** A relisting replaces a whole volume, so [no new index](bugs/lost-index-skipped-intact-records.md) can be made, and the error's cursor skips the intact entries too. The error says that it may.
-4. **Holds** are never narrowed, and no command stores one again after a failure. The hidden `backup hold` does the work.
+2. **Giving a lost volume up** is [built](giving-up-lost-records.md).
+3. **An index that is lost together with some of its entries.** The error's cursor skips the intact entries too, and says that it may. Giving up loses only the others.
+4. **Holds** are never narrowed.
 5. **Discards.** At most 1,024 are remembered until the floor passes them, which may take a month. One more is refused with that reason, so no answer is wrong. A higher limit needs an index, since each read goes through the list.
 6. **A salvage across a hole,** by keeping the archive and copying only what lies between it and the hole.
 7. **A second backup's volumes of two histories.** After a salvage their names may have the same ops. If one is then lost, a listing of that store takes the other for it. A restore or a switch does notice.
