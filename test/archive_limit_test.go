@@ -60,3 +60,20 @@ func TestAnArchiveThatTheSizeLimitLeavesNoRoomIsRefusedOrWarnedOf(t *testing.T) 
 	expectAlert("1")
 	c.command(argv("retention --max-size 14MiB")) // which is no worse
 }
+
+func TestASizeLimitGivesUpAnArchivedBacklogAndSparesACommand(t *testing.T) {
+	const limit = 32 << 20
+	a := startArchiving(t, t.TempDir)
+	a.issueByCommand("room --role gateway --topics none/ --follow meters/")
+	_, valve := a.issueByCommand("valve --role gateway --topics none/ --follow commands/valve/")
+	a.command(argv("retention --max-size 32MiB"))
+	a.publish(a.client("control", 1), "commands/valve/main", "reconnect")
+	a.write(900)
+	a.eventually("the limit is applied", func() error {
+		if s := a.primaryOf(0).Archive; s.RetainedBytes > limit {
+			return fmt.Errorf("%d bytes are retained", s.RetainedBytes)
+		}
+		return nil
+	})
+	a.command(listOf("consume", "commands/valve/", "--credential", valve, "--timeout", "50s"), "reconnect")
+}
