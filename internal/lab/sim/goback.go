@@ -36,7 +36,7 @@ type goingBack struct {
 }
 
 // planSalvage salvages the copy of one disk. It returns nil if that is empty, or lacks part of its retained log.
-// On every second machine the command has a clock that is an hour fast, which must not reach the expiry clock.
+// On every second machine the command has a clock that is an hour fast.
 func (w *World) planSalvage(m *machine) *goingBack {
 	g := &goingBack{w: w, parent: w.oracle, holder: m}
 	if g.disk, g.report = w.transplant(m, w.backup[m.index], time.Duration(m.index%2)*time.Hour, w.rand.Uint64); g.disk == nil || g.report.Holes != nil {

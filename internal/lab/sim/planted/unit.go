@@ -4,6 +4,10 @@ package main
 var unitBugs = map[bug][]string{
 	{"move: data from an earlier stay keeps its uncommitted end", "internal/replica/moving/follower.go", "if err == nil && f.Leftover {", "if false {"}: unitTest(
 		"lab/sim", "TestMovesBackOntoOldData"),
+	{"history: a seam has the operator's date", "internal/ops/salvage/gap.go", "if head.Clock == 0 {", "if true {"}: unitTest(
+		"lab/sim", "TestTheClockOfASalvagesMachine"),
+	{"history: a successor's first start skips its survivor's age again", "internal/ops/salvage/gap.go", "if by <= broker.LeadTolerance {", "if true {"}: unitTest(
+		"lab/sim", "TestTheClockOfASalvagesMachine"),
 	{"size limit: the smallest interests go first", "internal/replica/topiclog/givenup.go", "cmp.Compare(size[b], size[a])", "cmp.Compare(size[a], size[b])"}: unitTest(
 		"replica", "TestTheLargestInterestsAreGivenUp"),
 	{"size limit: a checkpoint forgets which interests are given up", "internal/replica/topiclog/givenup.go", "st.release.givenUp = g", "_ = g"}: unitTest(
