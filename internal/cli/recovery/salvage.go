@@ -198,7 +198,7 @@ func noteSplits(op *cli.Operator, failure error) error {
 func writeDamage(w io.Writer, report salvage.Report, budget config.Size) {
 	writeArchive(w, report)
 	if report.DroppedWills > 0 {
-		fmt.Fprintf(w, "%d MQTT wills are dropped, so a device that does not return is NOT reported as gone. %s in the cluster's folder lists them.\n", report.DroppedWills, report.WillsFile)
+		fmt.Fprintf(w, "%d MQTT wills are dropped, so a device that does not return is NOT reported as gone. %s lists them, in the cluster's folder or, after a promotion, in each replica's.\n", report.DroppedWills, report.WillsFile)
 	}
 	if report.BeforeSplit {
 		fmt.Fprintln(w, "This group has NO write from after the split that made it: it has only the log of the group that was split.")

@@ -29,13 +29,18 @@ func willsOf(state *broker.Broker) (wills []droppedWill) {
 	return wills
 }
 
-// writeWills makes a file in the successor's folder, unless there were no wills. Its name differs from that of any earlier salvage.
 func (r *Report) writeWills(successor config.Cluster, group int) error {
+	return r.ListWills(successor.Dir, group)
+}
+
+// ListWills makes a file in a folder, unless there were no wills. Its name differs from that of any earlier salvage.
+// A standby's replica keeps the list in its own folder: it may be a gigabyte, and a promotion must not wait for a copy of that.
+func (r *Report) ListWills(dir string, group int) error {
 	if len(r.wills) == 0 {
 		return nil
 	}
 	r.DroppedWills, r.WillsFile = len(r.wills), fmt.Sprintf("dropped-wills-%d-%d.jsonl", group, r.Began)
-	file, err := renameio.NewPendingFile(filepath.Join(successor.Dir, r.WillsFile), renameio.WithPermissions(0o600), renameio.WithTempDir(successor.Dir))
+	file, err := renameio.NewPendingFile(filepath.Join(dir, r.WillsFile), renameio.WithPermissions(0o600), renameio.WithTempDir(dir))
 	if err != nil {
 		return err
 	}

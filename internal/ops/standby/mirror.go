@@ -358,6 +358,7 @@ func (m *mirror) graft(ctx context.Context, order graftOrder) error {
 		}
 		order.Seam.Parent, order.Seam.Random = m.mark.History, rand.NewPCG(order.Seed, 0).Uint64
 		report, inForce, err := m.rebuild.Graft(order.Seam)
+		err = errors.Join(err, report.ListWills(m.config.Dir, order.Seam.Group))
 		m.revoked.Add(inForce)
 		for _, r := range order.Seam.Revocations {
 			m.revoked.Add([]wire.Revocation{{Key: wire.KeyOf(r.Name), IssuedBefore: r.Applied}})
