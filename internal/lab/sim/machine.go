@@ -38,6 +38,7 @@ type machine struct {
 	syncTime   time.Duration // added to each of the log lane's syncs
 	slowTil    time.Duration // nor do the read and bulk lanes before then
 	readRate   int           // bytes a second, if its reads hold up its writes
+	writeRate  int           // bytes a second that the log lane stores, if that is limited
 	savedView  vsr.View
 	links      []*link
 
@@ -344,6 +345,8 @@ func (m *machine) step(peer *machine, message vsr.Message, connected bool, speak
 func (m *machine) Run(lane vsr.Lane, work, done func()) {
 	if lane == vsr.LaneRead && m.readRate > 0 {
 		work, done = m.readSlowly(work, done)
+	} else if lane == vsr.LaneLog && m.writeRate > 0 {
+		work, done = m.writeSlowly(work, done)
 	}
 	w, l := m.w, &m.lanes[lane]
 	delay := w.upTo(w.plan.Disk)

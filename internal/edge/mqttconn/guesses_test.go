@@ -1,0 +1,34 @@
+package mqttconn
+
+import (
+	"errors"
+	"testing"
+
+	"corvale.example/harrowgate/internal/lab/knownbug"
+	"corvale.example/harrowgate/internal/lab/mqttclient"
+	"corvale.example/harrowgate/internal/proto/mqtt"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// A program that takes this acknowledgement for all ends without hearing of the refusal.
+// See journal/bugs/mqtt-311-bad-message-blocks-client.md.
+func TestInMQTT311NoAcknowledgementOnAnotherTopicHidesARefusal(t *testing.T) {
+	r := connectedRig(t, mqtt.V311, wire.MQTTSession{})
+	r.send(mqttclient.MarkRepeat(r.badMessage(1)), r.Publish(nil, 1, 2, "own/other", nil))
+	r.commit()
+	var shown error
+	if len(r.got) > 0 && !r.hungUp {
+		shown = errors.New("the later message is acknowledged at once, and the connection stays open")
+	}
+	knownbug.Expect(t, shown)
+}
+
+// The proxy has read the PUBREL, and the client only the tracer before it.
+func TestAGoodbyeBehindAProxyPassesNoCommandWhosePubRelWasNotRead(t *testing.T) {
+	r := releasedRig(t, "", 0)
+	var shown error
+	if r.leave(emptyID) {
+		shown = errors.New("the position passes the command")
+	}
+	knownbug.Expect(t, shown)
+}

@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/lab/knownbug"
+)
+
+// keepsLeading returns an error if a primary keeps its role while the paths of some edges to it alone have a fault.
+func keepsLeading(t *testing.T, edges, faulty int, f pathFault) (shown error) {
+	p := threeEdgePlan(1)
+	p.Edges = edges
+	script(t, p, func(w *World, cast []*machine) {
+		w.air.calm, f.only = true, cast[0]
+		w.longestWait(4 * time.Second)
+		for _, e := range w.edges[:faulty] {
+			e.pathFault = new(f)
+		}
+		if w.longestWait(20 * time.Second); cast[0].leads() {
+			shown = fmt.Errorf("it still leads after 20 s with %v at %d of %d edges", &f, faulty, edges)
+		}
+		for _, e := range w.edges {
+			e.pathFault = nil
+		}
+	})
+	return shown
+}
+
+// See journal/bugs/one-edge-kept-a-primary.md.
+func TestAPrimaryThatHalfOfTheEdgesReachGivesWayToOneThatAllReach(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, keepsLeading(t, 2, 1, pathFault{loss: 1, out: true, in: true}))
+}
+
+func TestAPrimaryThatLosesATenthOfTheEdgesPacketsGivesWay(t *testing.T) {
+	t.Parallel()
+	knownbug.Allow(t, keepsLeading(t, 3, 3, pathFault{loss: 0.1, out: true}))
+}
+
+// An edge that is outdone disconnects its MQTT subscribers.
+func TestNoEdgeIsOutdoneWhileAllHaveLostThePrimaryAlike(t *testing.T) {
+	t.Parallel()
+	var shown error
+	script(t, threeEdgePlan(1), func(w *World, cast []*machine) {
+		w.air.calm = true
+		w.longestWait(4 * time.Second)
+		for _, e := range w.edges {
+			e.pathFault = &pathFault{loss: 1, out: true, in: true, only: cast[0]}
+		}
+		for end := w.now + 2*time.Second; w.now < end; w.runFor(10 * ms) {
+			if w.outdoneEdges() == len(w.edges) {
+				shown = errors.New("every edge takes another to be better")
+			}
+		}
+		for _, e := range w.edges {
+			e.pathFault = nil
+		}
+	})
+	knownbug.Expect(t, shown)
+}

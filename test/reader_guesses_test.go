@@ -1,0 +1,62 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"corvale.example/harrowgate/internal/lab/knownbug"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/slow"
+	"corvale.example/harrowgate/internal/ops/config"
+)
+
+// The test is the program behind the sockets, and drops what it has read.
+// See journal/bugs/exec-passed-records-left-in-a-pipe.md.
+func TestExecMovesNoPositionOverOutputThatAProgramReadFromASocketAndLost(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c.store("r", 2)
+	line := c.folderArgs(argv("consume --name n --exec cat")...)
+	cmd := exec.CommandContext(c.ctx(), line[0], line[1:]...)
+	_, err := io.Copy(io.Discard, c.startAsService(cmd))
+	c.must(err)
+	_ = cmd.Wait() // a refusal would be right
+	var shown error
+	if again := c.command(argv("consume --name n")); !strings.Contains(again, "r0") {
+		shown = fmt.Errorf("the next run gets %q", again)
+	}
+	knownbug.Allow(t, shown)
+}
+
+func TestKafkaGoIsToldOfALossBelowTheEarliestOffset(t *testing.T) {
+	slow.Skip(t)
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
+	c.addKafkaTopic(1)
+	a := &kafkaAudience{cluster: c}
+	gone := c.publish(c.client("early", 1), "meters/1", "gone").Commit
+	c.dropAll(gone)
+	a.write("meter", "meters/1", "first")
+	var shown error
+	if a.kafkaGoAt(int64(gone)); c.countedLosses() == 0 {
+		shown = errors.New("it has passed a deleted record, and the edge has told nobody")
+	}
+	knownbug.Allow(t, shown)
+}
+
+// See journal/bugs/truncated-though-nothing-missed.md.
+func TestAKafkaPartitionIsToldOfNoLossOfAnother(t *testing.T) {
+	slow.Skip(t)
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
+	c.addKafkaTopic(2)
+	gone := c.publish(c.client("meter", 1), "meters/1", "gone").Commit
+	c.dropAll(gone)
+	job := c.kafkaPeer("job").awaitTopic(0, 2)
+	var shown error
+	if zero, one := job.read(0, int64(gone)), job.read(1, int64(gone)); zero.code != 0 && one.code != 0 {
+		shown = fmt.Errorf("one record is lost, and the partitions get the codes %d and %d", zero.code, one.code)
+	}
+	knownbug.Allow(t, shown)
+}
