@@ -27,7 +27,7 @@ func (c *cluster) spoil(r *local.Replica, text string) {
 		data, err := os.ReadFile(file)
 		c.must(err)
 		if at := bytes.Index(data, []byte(text)); at >= 0 {
-			clear(data[at&^4095:][:4096])
+			clear(data[at&^4095 : min(at&^4095+4096, len(data))])
 			c.must(os.WriteFile(file, data, 0o600))
 		}
 	}
