@@ -46,11 +46,13 @@ func (c *conn) search(ctx context.Context, p partition, from wire.Place, within 
 		switch {
 		case m.Result == wire.Invalid && !m.Foreign && within.Until != 0: // the log has skipped that number
 			within.Until = 0
+		case m.Archived && (m.Result == wire.Damaged || m.Result == wire.RetryLater) && within.Since == 0 && until == 0:
+			// Some clients ask for the earliest offset whenever they start, so only a fetch from there fails, or waits for the store.
+			s.place.Accepted = max(s.place.Accepted, m.Head)
+			return finding{place: s.place, floor: m.Floor}, true
 		case m.Result == wire.RetryLater && pause(ctx, retryPause):
 		case m.Foreign && s.place.After <= s.origin && max(m.Floor, 1) < s.place.After:
 			s.fallBack(&m)
-		case m.Result == wire.Damaged && within.Since == 0 && until == 0: // the fetch from there gives its client the error
-			return finding{place: s.place, floor: m.Floor}, true
 		case m.Result != wire.OK:
 			return f, false
 		case m.Count > 0 && r.Commit <= s.origin:

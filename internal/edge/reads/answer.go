@@ -94,6 +94,7 @@ func (c *Core) passRefusal(r *reader, m *wire.Delivery) {
 	a := &Answer{}
 	a.Foreign, a.View, a.Accepted, a.Sure = m.Foreign, m.View, m.Accepted, m.Sure
 	a.Result, a.Through, a.Elsewhere = m.Result, r.told.After, m.Result == wire.RetryLater && (c.replicas.CutOff || c.outage.lasts(c.now))
+	a.Archived = r.archived
 	r.client.doubted = r.client.doubted || m.Result == wire.Truncated
 	if m.Result == wire.Damaged {
 		a.Data = m.Data
