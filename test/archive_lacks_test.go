@@ -157,6 +157,26 @@ func TestARestoreThatIsKilledOnceItsFolderIsCompleteHasLeftItsHold(t *testing.T)
 	}
 }
 
+func TestARestoreHoldsTheArchiveBeforeItReadsAState(t *testing.T) {
+	var server *s3test.Server
+	a := startArchiving(t, func() string { server = s3test.New(t); return server.URL("grid") })
+	a.outgrowDisks()
+	a.awaitBackup(a.to)
+	a.must(a.endBackup(syscall.SIGTERM))
+	var held, readHeld atomic.Bool
+	server.Intercept(func(r *http.Request) bool {
+		if r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/"+catalog.HoldPrefix) {
+			held.Store(true)
+		} else if r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/"+catalog.StatePrefix) {
+			readHeld.Store(held.Load())
+		}
+		return false
+	}, nil)
+	if a.command([]string{"restore", "--from", a.to, "--out", filepath.Join(t.TempDir(), "restored")}); !readHeld.Load() {
+		t.Error("it read the state without a hold")
+	}
+}
+
 func TestAHoldThatASalvageCouldNotStoreIsInsistedOn(t *testing.T) {
 	a := startArchiving(t, t.TempDir)
 	a.outgrowDisks()

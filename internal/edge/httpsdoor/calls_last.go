@@ -19,6 +19,9 @@ import (
 // longTopicList is the number of topics above which a call counts against maxLongLists, while it sends their records.
 const longTopicList, maxLongLists = 1 << 12, 2
 
+// maxSilence is how long lines may wait for more, since a client gives up on a response that brings nothing.
+const maxSilence = 2 * time.Second
+
 // A lastValues answers GET /v1/last. The replicas say which record is each topic's newest, and
 // a picker gets those by ordinary reads, so every rule of reading applies to them.
 type lastValues struct {
@@ -27,11 +30,12 @@ type lastValues struct {
 	wanted []*question.Candidate // the response's lines, in commit order while a gateway's are sent
 	out    *bufio.Writer
 	begun  bool
+	sent   time.Time // when the call began, or last flushed its lines
 	writer recordline.Writer[[]byte]
 }
 
 func (c *call) lastRecords() (err error) {
-	l := &lastValues{call: c}
+	l := &lastValues{call: c, sent: time.Now()}
 	if l.topics, err = c.newestCandidates(); err != nil {
 		return err
 	}
@@ -157,11 +161,12 @@ func (l *lastValues) sendRecord(r *wire.Record, askedAt time.Time) error {
 		written := l.guard.Watch(time.Now().Add(left))
 		defer written()
 	}
-	if _, err := l.out.Write(l.writer.Append(l.out.AvailableBuffer(), &line)); err != nil || !r.Binding {
+	if _, err := l.out.Write(l.writer.Append(l.out.AvailableBuffer(), &line)); err != nil || !r.Binding && time.Since(l.sent) < maxSilence {
 		return err
 	} else if err := l.out.Flush(); err != nil {
 		return err
 	}
+	l.sent = time.Now()
 	return http.NewResponseController(l.w).Flush()
 }
 
