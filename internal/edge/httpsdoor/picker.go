@@ -139,12 +139,13 @@ func (p *picker) read() error {
 			p.walks, p.fetch.View, p.fetch.After = true, a.View, a.Floor
 			return nil
 		}
-		if a.Result == wire.RetryLater && a.Archived && p.repeats < maxRepeats {
+		switch {
+		case a.Result == wire.RetryLater && a.Archived && p.repeats < maxRepeats:
 			p.repeats++
 			return nil
-		} else if a.Result == wire.Damaged {
+		case a.Result == wire.Damaged:
 			return damagedError(a.Data)
-		} else if a.Result != wire.OK {
+		case a.Result != wire.OK:
 			return pickRefused(a.Result)
 		}
 		if p.walks {
