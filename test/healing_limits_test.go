@@ -1,15 +1,19 @@
 package test
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/slow"
+	"corvale.example/harrowgate/internal/ops/config"
 )
 
 func TestAPowerCutHasARemedyThoughAnOldFolderKnowsNoneOfTheRebuiltPeers(t *testing.T) {
@@ -29,5 +33,43 @@ func TestAPowerCutHasARemedyThoughAnOldFolderKnowsNoneOfTheRebuiltPeers(t *testi
 	if _, err := c.tryCommand(argv("status --wait --timeout 5s")...); err != nil {
 		_, shown = c.tryCommand(argv("start --without 2 --timeout 5s")...)
 	}
+	knownbug.Allow(t, shown)
+}
+
+func TestASpareKeepsItsReplicaOnTheDiskAtItsDataFolder(t *testing.T) {
+	slow.Skip(t)
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c.must(c.EnrolSpares(c.ctx(), 1, time.Second))
+	folders, err := filepath.Glob(filepath.Join(c.Dir, "spare-*", config.CredentialFile))
+	c.must(err)
+	disk := filepath.Join(filepath.Dir(folders[0]), "data")
+	c.must(os.MkdirAll(disk, 0o700), c.Replicas[0].Kill())
+	var shown error
+	if data := c.Replicas[c.awaitSeats(1)[0].Index].Data; !strings.HasPrefix(data, disk) {
+		shown = fmt.Errorf("its log is in %s", data)
+	}
+	knownbug.Expect(t, shown)
+}
+
+func TestAReplicaIsRebuiltWhileABackupIsFullerThanThePrimary(t *testing.T) {
+	slow.Skip(t)
+	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
+	c.fillDisk()
+	roomy := c.Replicas[0]
+	file, err := config.LoadReplica(roomy.Dir)
+	file.DiskBudget *= 2
+	c.must(err, file.Save(), roomy.Stop(), roomy.Start())
+	c.eventually("the roomy replica leads", func() error { _, err := c.tryCommand("handover", "--to", "0"); return err })
+	c.must(c.EnrolSpares(c.ctx(), 1, time.Second), c.Replicas[2].Kill())
+	var shown error
+	c.eventually("the spare has taken over, or is refused", func() error {
+		said, _ := c.tryCommand("status")
+		if refused := mentions(said, []string{"replica 1 must be in step first", "no room"}); refused == nil {
+			shown = errors.New("it waits for replica 1, which is level and has no room")
+		} else if len(c.FollowSeats()) == 0 {
+			return refused
+		}
+		return nil
+	})
 	knownbug.Allow(t, shown)
 }

@@ -1,0 +1,30 @@
+package test
+
+import (
+	"fmt"
+	"testing"
+
+	"corvale.example/harrowgate/internal/lab/knownbug"
+	"corvale.example/harrowgate/internal/lab/local"
+)
+
+func TestASinkThatHasRunCanBeDividedIntoShares(t *testing.T) {
+	o := startCalm(t, local.Options{Replicas: 3, Edges: 1}).backOffice()
+	o.store("r", 2)
+	o.command(o.sink())
+	_, shown := o.tryCommand(o.sink("--share", "0/2")...)
+	knownbug.Expect(t, shown)
+}
+
+func TestTheReplayThatASinkAdvisesHasAnEnd(t *testing.T) {
+	o := startCalm(t, local.Options{Replicas: 3, Edges: 1}).backOffice()
+	meter := o.client("meter", 1)
+	o.publish(meter, "t/kept", "first")
+	o.command(o.sink("t/"))
+	o.publish(meter, "t/lost", "second")
+	o.publish(meter, "t/kept", "third")
+	o.command(argv("topics t/lost --delete --discard"))
+	_, advice := o.tryCommand(o.sink("t/")...)
+	o.must(mentions(fmt.Sprint(advice), []string{"--from BACKUP"}))
+	knownbug.Expect(t, mentions(fmt.Sprint(advice), []string{"--until"}))
+}
