@@ -3,11 +3,13 @@ package test
 import (
 	"archive/zip"
 	"encoding/json"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"reflect"
 	"regexp"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -69,18 +71,21 @@ func (r *released) read(name string) []byte {
 	return data
 }
 
-// expectAsReleased requires a command to say what the release said, and returns that.
-func expectAsReleased[T any](r *released, file, command string) (then T) {
+// expectAsReleased requires a command to say what the release said, after any changes.
+func expectAsReleased[T any](r *released, file, command string, changes ...func(*T)) {
 	r.t.Helper()
 	// The default limit of topics doubles when a cluster leaves format 1, which it does at once.
 	said := regexp.MustCompile(`("topics": *)1048576`).ReplaceAll(r.read(file), []byte("${1}2097152"))
+	var then T
 	r.must(json.Unmarshal(said, &then))
+	for _, change := range changes {
+		change(&then)
+	}
 	out := r.output(argv(command + " --json"))
 	var now T
 	if r.must(json.Unmarshal([]byte(out), &now)); !reflect.DeepEqual(now, then) {
 		r.t.Errorf("%s says %+v, and the release said %s", command, now, r.read(file))
 	}
-	return then
 }
 
 // openReleased gives a new cluster the packed one's id and data. Its keys stay new, so none expires.
@@ -135,8 +140,24 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 
 // expectStoredState looks at "early" state, which is in a checkpoint, and "late" state, which is only in the log.
 func (r *released) expectStoredState() {
+	// openReleased has replaced each replica, so the primary revokes their predecessors.
+	var predecessors []string
+	for _, replica := range r.Replicas {
+		predecessors = append(predecessors, replica.Name)
+	}
+	r.eventually("the predecessors are revoked", func() error {
+		shutOut := r.primaryOf(0).ShutOut
+		if slices.ContainsFunc(predecessors, func(name string) bool { return shutOut[name] == 0 }) {
+			return fmt.Errorf("only these are: %v", shutOut)
+		}
+		return nil
+	})
 	r.agree()
-	expectAsReleased[releasedStatus](r, "status.json", "status")
+	expectAsReleased(r, "status.json", "status", func(s *releasedStatus) {
+		for i := range s.Replicas {
+			s.Replicas[i].Revocations += len(predecessors)
+		}
+	})
 	expectAsReleased[releasedConsumers](r, "consumers.json", "consumers")
 	for _, name := range argv("ended-early ended-late live-early live-late revoked-early revoked-late") {
 		expectAsReleased[releasedCredential](r, name+".json", "credential inspect "+name)
