@@ -14,7 +14,7 @@ typedef struct {
     uint32_t sector, used; /* where the next record goes */
     uint32_t sequence;     /* of the newest record */
     bool pass_misplaced;   /* the newest pass is not in that sector */
-    bool ends_torn;        /* when it was scanned, the last record was not whole */
+    bool ends_torn;        /* when it was scanned, the last save was not whole */
 } hg_store;
 
 /* src/writer.c */

@@ -11,6 +11,11 @@
  * next. A header that has one hides, when it reads well, whatever lies within its size. So nothing is
  * appended after a bad header. Version 0.7.0 did append there, so the first CHUNK of a record that is not
  * whole may be followed by another.
+ *
+ * A sector's first state is followed by the pass in the same save. If it is alone, it may have such a cell,
+ * and nothing has been done on its strength. It is loaded, but the sector before stays the present one.
+ *
+ * Flash that cannot be read is stepped over only if it is torn, or lies in an older sector.
  */
 #include "store.h"
 
@@ -36,32 +41,43 @@ static bool is_erased(const uint8_t *bytes, size_t size) {
     return size == 0;
 }
 
-/* One reading of the whole flash. */
+/* One reading of a sector. */
 typedef struct {
     const hg_platform *platform;
-    hg_store *store;
-    hg_extent *newest;
-    uint32_t reads, failed; /* flash with error correction cannot read a unit that was torn */
+    uint32_t limit;    /* the end of the record that is being read, or else of the sector */
+    uint32_t used;     /* so much of the sector may not be programmed */
+    uint32_t sequence; /* the highest in any header, or 0 */
+    uint32_t state;    /* the sequence of the newest state, or 0 if there is none or nothing else */
+    bool hides;        /* a read has failed that no torn program explains */
 } scan;
 
+/* Reads within one unit, twice if need be. Flash with error correction cannot read a unit that was torn. But
+ * then the record's next program never began. */
 static bool read_flash(scan *s, uint32_t address, uint8_t *out, size_t size) {
-    bool read = s->platform->flash_read(s->platform->context, address, out, size);
-    s->reads++;
-    s->failed += !read;
-    return read;
+    const hg_platform *platform = s->platform;
+    for (int tries = 0; tries < 2; tries++) {
+        if (platform->flash_read(platform->context, address, out, size)) {
+            return true;
+        }
+    }
+    if (address + CHUNK < s->limit &&
+        !(platform->flash_read(platform->context, address + CHUNK, out, size) && is_erased(out, size))) {
+        s->hides = true;
+    }
+    return false;
 }
 
 /* Tells whether the body at an extent goes on from a CRC to the one that follows it. */
 static bool is_whole(scan *s, hg_extent body, uint32_t crc) {
-    uint8_t chunk[CHUNK];
-    for (uint32_t done = 0; done < body.size; done += CHUNK) {
-        size_t size = hg_at_most(body.size - done, CHUNK);
-        if (!read_flash(s, body.address + done, chunk, size)) {
+    uint8_t piece[HEADER]; /* the smallest unit */
+    for (uint32_t done = 0; done < body.size; done += sizeof piece) {
+        size_t size = hg_at_most(body.size - done, sizeof piece);
+        if (!read_flash(s, body.address + done, piece, size)) {
             return false;
         }
-        crc = hg_crc32(crc, hg_bytes_of(chunk, size));
+        crc = hg_crc32(crc, hg_bytes_of(piece, size));
     }
-    return read_flash(s, body.address + body.size, chunk, CRC) && hg_number_at(chunk, CRC) == crc;
+    return read_flash(s, body.address + body.size, piece, CRC) && hg_number_at(piece, CRC) == crc;
 }
 
 /* Tells whether a unit begins with the header of a record that fits in so many bytes. */
@@ -72,13 +88,12 @@ static bool is_header(const uint8_t *unit, uint32_t room) {
            footprint(size) <= room;
 }
 
-/* Notes a sector's records, and how much of it may not be programmed. */
-static hg_status scan_sector(scan *s, uint32_t sector, uint32_t *used) {
+static hg_status scan_sector(scan *s, uint32_t sector, hg_extent newest[HG_RECORD_KINDS]) {
     uint32_t sector_size = s->platform->sector_size, start = sector * sector_size;
     uint32_t begin = 0, end = 0; /* of the last record */
-    *used = 0;
     for (uint32_t at = 0; at < sector_size;) {
         uint8_t unit[HG_FLASH_UNIT];
+        s->limit = start + (at < end ? end : sector_size);
         bool read = read_flash(s, start + at, unit, sizeof unit), whole = false;
         if (read && is_header(unit, sector_size - at)) {
             uint8_t kind = unit[3];
@@ -88,63 +103,56 @@ static hg_status scan_sector(scan *s, uint32_t sector, uint32_t *used) {
             if (unit[2] != VERSION || kind >= HG_RECORD_KINDS) {
                 return HG_ERR_NEWER_STATE;
             }
-            whole = is_whole(s, body, (uint32_t)hg_number_at(unit + 12, CRC));
-            if (whole && body.sequence > s->newest[kind].sequence) {
-                s->newest[kind] = body;
-            }
-            s->store->sequence = hg_at_least(s->store->sequence, body.sequence);
             begin = at;
-            *used = end = at + footprint(body.size);
+            s->used = end = at + footprint(body.size);
+            s->limit = start + end;
+            s->sequence = hg_at_least(s->sequence, body.sequence);
+            whole = is_whole(s, body, (uint32_t)hg_number_at(unit + 12, CRC));
+            if (whole && body.sequence > newest[kind].sequence) {
+                newest[kind] = body;
+            }
+            if (whole && kind == HG_RECORD_STATE) {
+                s->state = body.sequence;
+            }
         } else if (at >= end && !(read && is_erased(unit, sizeof unit))) {
-            *used = sector_size;
+            s->used = sector_size;
         }
         at = whole || (at >= begin + CHUNK && at < end) ? end : at + HG_FLASH_UNIT;
+    }
+    if (begin == 0 && s->used == end) {
+        s->state = 0;
     }
     return HG_OK;
 }
 
-static bool lies_in(const hg_platform *platform, hg_extent body, uint32_t sector) {
-    return body.size > 0 && body.address / platform->sector_size == sector;
-}
-
-static hg_status scan_all(scan *s) {
-    const hg_platform *platform = s->platform;
-    hg_store *store = s->store;
-    memset(s->newest, 0, HG_RECORD_KINDS * sizeof *s->newest);
-    s->reads = s->failed = 0;
+hg_status hg_store_scan(hg_store *store, const hg_platform *platform, hg_extent newest[HG_RECORD_KINDS]) {
+    uint32_t present = 0; /* the sequence of the present sector's state */
+    uint32_t hiding = 0;  /* the highest sequence in a sector that hides something */
+    memset(newest, 0, HG_RECORD_KINDS * sizeof *newest);
     /* Without a state, the first save finds no room and so erases sector 0. */
     *store = (hg_store){.sector = platform->sector_count - 1, .used = platform->sector_size};
     for (uint32_t sector = 0; sector < platform->sector_count; sector++) {
-        uint32_t used = 0;
-        hg_status status = scan_sector(s, sector, &used);
+        scan s = {.platform = platform};
+        hg_status status = scan_sector(&s, sector, newest);
         if (status != HG_OK) {
             return status;
         }
-        if (lies_in(platform, s->newest[HG_RECORD_STATE], sector)) {
+        if (s.state > present) {
+            present = s.state;
             store->sector = sector;
-            store->used = used;
+            store->used = s.used;
         }
+        if (s.hides) {
+            hiding = hg_at_least(hiding, s.sequence != 0 ? s.sequence : UINT32_MAX);
+        }
+        store->sequence = hg_at_least(store->sequence, s.sequence);
     }
-    store->pass_misplaced = !lies_in(platform, s->newest[HG_RECORD_PASS], store->sector);
-    store->ends_torn = store->sequence >
-                       hg_at_least(s->newest[HG_RECORD_STATE].sequence, s->newest[HG_RECORD_PASS].sequence);
+    hg_extent pass = newest[HG_RECORD_PASS];
+    store->pass_misplaced = pass.size == 0 || pass.address / platform->sector_size != store->sector;
+    store->ends_torn = store->sequence > hg_at_least(present, pass.sequence);
     store->sequence++; /* a half-programmed header that reads well on another day must not tie with a later
                           one */
-    return s->failed < s->reads ? HG_OK : HG_ERR_FLASH;
-}
-
-/* A read that fails in passing must not bring an older state back. So failed reads count as torn units only
- * if a second scan finds the same. */
-hg_status hg_store_scan(hg_store *store, const hg_platform *platform, hg_extent newest[HG_RECORD_KINDS]) {
-    scan s = {.platform = platform, .store = store, .newest = newest};
-    hg_status status = scan_all(&s);
-    uint32_t failed = s.failed, sequence = newest[HG_RECORD_STATE].sequence;
-    if (status != HG_OK || failed == 0) {
-        return status;
-    }
-    status = scan_all(&s);
-    bool same = s.failed == failed && newest[HG_RECORD_STATE].sequence == sequence;
-    return same || s.failed == 0 ? status : HG_ERR_FLASH;
+    return hiding == 0 || hiding < present ? HG_OK : HG_ERR_FLASH;
 }
 
 /* Programs bytes in whole units, and reads them back. */

@@ -424,6 +424,119 @@ static void a_read_that_fails_in_passing_brings_no_older_state_back(void) {
     }
 }
 
+static uint32_t unreadable_from, unreadable_to;
+
+static bool read_around(void *context, uint32_t address, uint8_t *out, size_t size) {
+    return (address >= unreadable_to || address + size <= unreadable_from) &&
+           sound_read(context, address, out, size);
+}
+
+static hg_status open_without(uint32_t from, uint32_t to) {
+    hg_config config = d.client.config;
+    unreadable_from = from;
+    unreadable_to = to;
+    sound_read = d.platform.flash_read;
+    d.platform.flash_read = read_around;
+    hg_status status = hg_open(&d.client, &config);
+    d.platform.flash_read = sound_read;
+    return status;
+}
+
+/* Only the last 64 bytes of a save can have been torn by a cut that let the rest be programmed. */
+static void flash_that_is_unreadable_for_one_boot_brings_no_older_state_back(void) {
+    for (uint64_t readings = 1; readings < 40; readings += 6) {
+        begin(__func__, HG_WAKE_BY_WRITES, false, true);
+        while (d.taken < readings) {
+            write_reading(d.taken % 17 == 16 ? HG_REFUSED : HG_STORED);
+        }
+        uint32_t start = d.client.store.sector * SECTOR, end = start + d.client.store.used;
+        for (uint32_t from = start; from < end - 64; from += HG_FLASH_UNIT) {
+            const uint32_t ends[] = {from + HG_FLASH_UNIT, end, start + SECTOR};
+            for (size_t i = 0; i < 3 && (from == start || from + 1024 > end); i++) {
+                CHECK(open_without(from, ends[i]) == HG_ERR_FLASH ||
+                      (hg_last_write(&d.client).label == readings &&
+                       hg_last_write(&d.client).outcome == HG_STORED));
+            }
+        }
+        device_boot();
+        write_reading(HG_STORED);
+    }
+}
+
+static void an_older_sector_that_is_partly_unreadable_stops_nothing(void) {
+    begin(__func__, HG_WAKE_BY_WRITES, false, true);
+    do {
+        write_reading(HG_STORED);
+    } while (d.client.store.sector == 0);
+    CHECK(open_without(0, SECTOR / 2) == HG_OK && hg_last_write(&d.client).label == d.taken);
+}
+
+/* Tells whether a boot has used the flash, and if so cuts the power as that begins. */
+static bool tear_boot(void) {
+    w.faults.power_cut = 1000;
+    if (setjmp(w.power_cut) != 0) {
+        w.faults.power_cut = 0;
+        return true;
+    }
+    device_boot();
+    w.faults.power_cut = 0;
+    return false;
+}
+
+/* The write is so large that each save needs a sector of its own. */
+static void cuts_in_two_boots_in_a_row_leave_a_state(void) {
+    static unsigned program;
+    for (program = 1;; program++) {
+        begin(__func__, HG_WAKE_BY_WRITES, false, true);
+        write_reading(HG_STORED);
+        device_publish(LARGEST_WRITE - 8); /* so that the last program is more than padding */
+        w.faults.weak_in = program;
+        if (setjmp(w.power_cut) == 0) {
+            device_boot();
+            break;
+        }
+        CHECK(d.platform.sector_count == 2 && tear_boot());
+        boot_with_weak_cell(true);
+        CHECK(d.taken == 2 && device_is_pending());
+    }
+    CHECK(program > LARGEST_WRITE / 64);
+}
+
+static void a_write_that_one_boot_has_not_found_stays_away(void) {
+    for (unsigned program = 2;; program++) {
+        begin(__func__, HG_WAKE_BY_WRITES, false, true);
+        write_reading(HG_STORED);
+        if (!tear_reading(program)) {
+            CHECK(program > 2);
+            return;
+        }
+        boot_with_weak_cell(true);
+        boot_with_weak_cell(false);
+        CHECK(d.taken == 1);
+    }
+}
+
+static void a_write_that_was_given_up_is_never_pending_again(void) {
+    static unsigned variant;
+    for (variant = 0; variant < 2; variant++) {
+        hg_outcome wanted = variant == 0 ? HG_WITHDRAWN : HG_UNKNOWN;
+        begin(__func__, HG_WAKE_BY_WRITES, false, true);
+        write_reading(HG_STORED);
+        sleep_for(variant == 0 ? 6 * DAY : 0); /* without a ticket, nothing is sent */
+        memset(w.faults.down, true, sizeof w.faults.down);
+        write_reading(HG_NO_WRITE);
+        w.faults.weak_in = 4; /* the last program of a state */
+        if (setjmp(w.power_cut) == 0) {
+            device_give_up();
+        }
+        CHECK(weak.bit != 0);
+        boot_with_weak_cell(false);
+        CHECK(hg_last_write(&d.client).outcome == wanted);
+        boot_with_weak_cell(true);
+        CHECK(hg_last_write(&d.client).outcome == wanted);
+    }
+}
+
 static void run_command(size_t size, uint64_t life_ms) {
     cluster_add_command(size, life_ms);
     device_run_for(HG_MINUTE);
@@ -633,6 +746,11 @@ int main(void) {
     a_half_charged_cell_doubles_nothing_however_it_reads();
     a_record_that_version_0_7_put_after_a_torn_header_is_found();
     a_read_that_fails_in_passing_brings_no_older_state_back();
+    flash_that_is_unreadable_for_one_boot_brings_no_older_state_back();
+    an_older_sector_that_is_partly_unreadable_stops_nothing();
+    cuts_in_two_boots_in_a_row_leave_a_state();
+    a_write_that_one_boot_has_not_found_stays_away();
+    a_write_that_was_given_up_is_never_pending_again();
     new_flash_runs_no_confirmed_command_after_a_salvage();
     a_command_that_was_not_run_is_not_confirmed_after_a_salvage();
     a_cancelled_command_is_reported_through_a_power_cut();
