@@ -65,7 +65,8 @@ func (c *Commands) Run(ctx context.Context) {
 			return
 		case <-c.staged:
 		}
-		p, registered := c.door.parcels.Get().(*datagrams.Parcel), c.door.parcels.Get().(*datagrams.Parcel)
+		var held datagrams.Held
+		p := c.door.parcels.Get().(*datagrams.Parcel)
 		list := c.takeUnstarted() // before the relay reads its clock, so that none is dated before its arrival
 		c.relay.With(func(now time.Duration, core *reads.Core) {
 			if before := full; before != c.door.rationer.full.Load() {
@@ -76,9 +77,9 @@ func (c *Commands) Run(ctx context.Context) {
 				c.readers.Start(now, read)
 			}
 			c.readers.Take(now, p)
-			c.readers.TakeRegistered(registered)
+			held = c.readers.TakeHeld()
 		})
-		c.send(ctx, p, registered, serving.Go)
+		c.send(ctx, p, held, serving.Go)
 	}
 }
 

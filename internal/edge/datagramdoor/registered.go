@@ -6,17 +6,17 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/edge/datagrams"
+	"corvale.example/harrowgate/internal/edge/reads"
 )
 
 // longestSave is how long a listener's answer waits for a slow disk. Listeners repeat their requests after a second.
 const longestSave = 500 * time.Millisecond
 
-// send sends replies, which may have dismissals to keep. The answers of datagrams.Readers.TakeRegistered
-// follow once those are saved, on a goroutine that spawn starts.
-func (c *Commands) send(ctx context.Context, replies, registered *datagrams.Parcel, spawn func(func())) {
+// send sends replies, which may have dismissals to keep. The held answers
+// are released once those are saved, on a goroutine that spawn starts.
+func (c *Commands) send(ctx context.Context, replies *datagrams.Parcel, held datagrams.Held, spawn func(func())) {
 	d, first := c.door, c.door.counters()[0]
-	if registered.Len() == 0 {
-		d.parcels.Put(registered)
+	if len(held) == 0 {
 		first.sendInBatches(replies, d.outflow.add)
 		return
 	}
@@ -36,6 +36,6 @@ func (c *Commands) send(ctx context.Context, replies, registered *datagrams.Parc
 		case <-d.Listeners.Saved():
 		case <-time.After(longestSave):
 		}
-		first.sendInBatches(registered, d.outflow.add)
+		c.relay.With(func(time.Duration, *reads.Core) { c.readers.Release(held) })
 	})
 }

@@ -65,6 +65,15 @@ func (p *Parcel) moveTo(other *Parcel) {
 	*other, *p = *p, Parcel{frames: other.frames[:0], replies: other.replies[:0]}
 }
 
+// addAll adds the replies of another parcel.
+func (p *Parcel) addAll(other *Parcel) {
+	for _, r := range other.replies {
+		r.start, r.end = r.start+len(p.frames), r.end+len(p.frames)
+		p.replies = append(p.replies, r)
+	}
+	p.frames = append(p.frames, other.frames...)
+}
+
 // Len returns the number of replies.
 func (p *Parcel) Len() int { return len(p.replies) }
 

@@ -123,15 +123,15 @@ func (d *Desk) TakeReads() (list []*Read) {
 
 // Readers stands before an edge's reads.Core as a Desk does before its edge.Core, and is used under the same lock.
 type Readers struct {
-	// KeepsDismissals says that the host takes the replies of Parcel.KeptFor, and calls TakeRegistered.
+	// KeepsDismissals says that the host takes the replies of Parcel.KeptFor, and calls TakeHeld and Release.
 	KeepsDismissals bool
 
-	core       *reads.Core
-	staged     func()
-	honours    func(seal.Term) bool
-	parcel     Parcel
-	registered Parcel // see TakeRegistered
-	delivered  []*reads.Answer
+	core      *reads.Core
+	staged    func()
+	honours   func(seal.Term) bool
+	parcel    Parcel
+	held      Held
+	delivered []*reads.Answer
 }
 
 // NewReaders returns readers that call staged whenever Take has come to have work. honours is seal.Ring.Honours, by the edge's present keys and time.
@@ -192,16 +192,31 @@ func (r *Readers) Take(now time.Duration, p *Parcel) {
 	r.parcel.moveTo(p)
 }
 
-// TakeRegistered takes the answers that tell listeners by UDP that they are registered. Such a listener stops asking, and
-// opens no dismissal but that registration's. So the host sends these only once it has saved the dismissals that Take has given.
-func (r *Readers) TakeRegistered(p *Parcel) { r.registered.moveTo(p) }
+// Held is listeners by UDP that have yet to be told that they are registered. Such a listener stops asking,
+// and opens no dismissal but that registration's. So the answer waits until that dismissal is saved.
+type Held []*caller
+
+// TakeHeld returns the listeners to Release once the dismissals that Take has given are saved.
+func (r *Readers) TakeHeld() (held Held) {
+	held, r.held = r.held, nil
+	return held
+}
+
+// Release stages the answers that still wait.
+func (r *Readers) Release(held Held) {
+	for _, c := range held {
+		c.release()
+	}
+	r.staged()
+}
 
 // A caller is the gateway of one Read.
 type caller struct {
 	readers *Readers
 	way     way
-	copies  uint16 // of its Listen that have been answered
-	short   bool   // see wire.News.Short
+	answer  *Parcel // nil unless it is Held
+	copies  uint16  // of its Listen that have been answered
+	short   bool    // see wire.News.Short
 }
 
 // maxCopies bounds those, so that whoever has recorded one cannot have the edge seal reply after reply.
@@ -215,8 +230,17 @@ type way struct {
 	mark   uint16
 }
 
+func (c *caller) release() {
+	if c.answer != nil {
+		c.readers.parcel.addAll(c.answer)
+		c.answer = nil
+	}
+}
+
+// send lets nothing overtake an answer that is held. A listener would take a wake-up for a refusal, and pause before it asks again.
 func (c *caller) send(m wire.Message) (sent bool) {
 	defer c.readers.staged()
+	c.release()
 	return c.readers.parcel.stage(&c.way, m, Claim{})
 }
 
@@ -224,7 +248,8 @@ func (c *caller) send(m wire.Message) (sent bool) {
 func (c *caller) Tell(m wire.News) {
 	m.Short = c.short
 	if r := c.readers; m.Registered && r.KeepsDismissals && c.way.route.Line == nil {
-		r.registered.stage(&c.way, &m, Claim{})
+		c.answer, r.held = new(Parcel), append(r.held, c)
+		c.answer.stage(&c.way, &m, Claim{})
 		r.staged()
 		return
 	}

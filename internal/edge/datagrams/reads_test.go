@@ -19,14 +19,54 @@ func (silentHost) Close(reads.Link)        {}
 func (silentHost) Barrier()                {}
 func (silentHost) HandOver(wire.HandOver)  {}
 
-func TestAGatewayIsToldThatACopyOfItsListenCameFirst(t *testing.T) {
-	b := newBench(t)
+func (b *bench) newListener() (gateway, *Readers) {
 	var keys seal.Keys
 	random(keys[:])
 	identity := edge.Identity{Name: "meter", Topics: []string{"meters/"}, Follow: []string{"commands/meter/"}, Speaks: wire.Format5}
 	pass, err := seal.NewPass(b.unix(), new(wire.Greeting), b.desk.Ticket(b.ring, b.unix(), &identity, firstSecond+seal.Period, &keys), &keys, random)
 	b.must(err)
-	g, readers := gateway{b, seal.NewSender(pass, 1, random)}, NewReaders(reads.New(reads.Config{Replicas: 1}, silentHost{}), func() {}, nil)
+	return gateway{b, seal.NewSender(pass, 1, random)}, NewReaders(reads.New(reads.Config{Replicas: 1}, silentHost{}), func() {}, nil)
+}
+
+func TestAHeldAnswerIsSentOnceAndBeforeAnyWakeUp(t *testing.T) {
+	registered, wakeUp := wire.News{Result: wire.OK, Registered: true}, wire.News{Result: wire.OK, Newest: 2, Seen: true}
+	for _, woken := range []bool{false, true} {
+		b := newBench(t)
+		g, readers := b.newListener()
+		readers.KeepsDismissals = true
+		var a Arrival
+		a.Open(b.ring, b.unix(), Route{Gateway: netip.MustParseAddrPort("192.0.2.1:1")}, g.seal(&wire.Listen{ID: 1, After: 1, Seconds: 60, Prefix: []byte("commands/meter/")}))
+		b.desk.Receive(b.now, b.unix(), &a)
+		c := &caller{readers: readers, way: b.desk.TakeReads()[0].way}
+		expect := func(when string, want ...wire.News) {
+			t.Helper()
+			var p Parcel
+			readers.Take(b.now, &p)
+			got := make([]wire.News, p.Len())
+			for n := range got {
+				datagram, _ := p.Append(nil, n, b.unix(), random)
+				b.must(got[n].Decode(g.sender.Open(seal.Clock{Now: b.now, Unix: b.unix()}, datagram).Frame.Body()))
+			}
+			if !slices.Equal(got, want) {
+				t.Fatalf("%s, the listener is told %+v, not %+v", when, got, want)
+			}
+		}
+		c.Tell(registered)
+		expect("before the save")
+		held, left := readers.TakeHeld(), []wire.News{registered}
+		if woken {
+			c.Tell(wakeUp)
+			expect("at a wake-up", registered, wakeUp)
+			left = nil
+		}
+		readers.Release(held)
+		expect("after the save", left...)
+	}
+}
+
+func TestAGatewayIsToldThatACopyOfItsListenCameFirst(t *testing.T) {
+	b := newBench(t)
+	g, readers := b.newListener()
 	request := g.seal(&wire.Listen{ID: 1, After: 1, Seconds: 60, Prefix: []byte("commands/meter/")})
 
 	own, other := Route{Gateway: netip.MustParseAddrPort("192.0.2.1:1")}, Route{Gateway: netip.MustParseAddrPort("192.0.2.2:1")}
