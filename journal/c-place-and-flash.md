@@ -30,4 +30,14 @@ A cell that reads as erased though its program had begun cannot be told from an 
 
 ## Size
 
-These fixes, and those for cut-off edges, jumping timers and test clusters, took the core from 24,454 to 25,648 bytes on a Cortex-M4. The stated limit rose from 24 to 26 KiB.
+These fixes, and those for cut-off edges, jumping timers and test clusters, took the core from 24,454 to 25,648 bytes on a Cortex-M4. That broke the promise of 24 KiB. The two later fixes to flash added 64 bytes. These steps brought it to 24,544, which leaves 31:
+
+| step | bytes |
+|---|---|
+| Divide 64 bits in a short loop, not by the compiler's helper. That is slower, and saves nothing in firmware that needs the helper anyway. | -728 |
+| Four small functions for repeated calls | -164 |
+| Pass a number's size before the number, so that both fit in registers | -116 |
+| Stop inlining three helpers | -108 |
+| Put the client's flags first, and read a length in 32 bits | -56 |
+
+Five other helpers, such as one for waking at once, saved under 16 bytes each or cost some, and were left out.

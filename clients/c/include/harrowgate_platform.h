@@ -65,7 +65,8 @@ typedef struct {
 
     /* Two or more sectors, addressed from 0, whose size is a multiple of HG_FLASH_UNIT. An erased byte reads
      * as 0xff. New flash need not be erased. Each call returns whether it has worked, once it is over. A
-     * read may fail for a unit that a power cut has torn, until that is erased. */
+     * read may fail for a unit whose program a power cut has torn. Other failures can keep hg_open from
+     * opening, so after a torn erase a read should return true, with any bytes. */
     uint32_t sector_size, sector_count;
     bool (*flash_read)(void *context, uint32_t address, uint8_t *out, size_t size);
     bool (*flash_program)(void *context, uint32_t address, hg_bytes data);

@@ -201,10 +201,10 @@ typedef struct {
 } hg_renewal;
 
 typedef struct {
-    hg_config config;
-    uint64_t now, wake_at;
     hg_status trouble;
     bool stopped; /* by HG_ERR_FLASH or hg_close */
+    hg_config config;
+    uint64_t now, wake_at;
 
     uint64_t owner; /* a hash of the credential's name */
     uint8_t cluster[HG_ID_SIZE];

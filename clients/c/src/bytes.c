@@ -18,7 +18,7 @@ uint64_t hg_number_at(const uint8_t *data, size_t size) {
     return number;
 }
 
-void hg_set_number(uint8_t *data, uint64_t number, size_t size) {
+void hg_set_number(uint8_t *data, size_t size, uint64_t number) {
     for (size_t i = 0; i < size; i++) {
         data[i] = (uint8_t)number;
         number >>= 8;
@@ -36,6 +36,10 @@ hg_bytes hg_take(hg_input *in, size_t size) {
         in->rest.size -= size;
     }
     return taken;
+}
+
+hg_input hg_take_part(hg_input *in, size_t size) {
+    return hg_input_of(hg_take(in, size));
 }
 
 void hg_skip(hg_input *in, size_t size) {
@@ -76,6 +80,10 @@ hg_bytes hg_take_text(hg_input *in) {
     return hg_take(in, hg_take_u8(in));
 }
 
+hg_output hg_output_to(uint8_t *data, size_t capacity) {
+    return (hg_output){data, 0, capacity, false};
+}
+
 void hg_put(hg_output *out, hg_bytes bytes) {
     if (bytes.size > out->capacity - out->size) {
         out->overrun = true;
@@ -85,31 +93,61 @@ void hg_put(hg_output *out, hg_bytes bytes) {
     }
 }
 
-void hg_put_number(hg_output *out, uint64_t number, size_t size) {
+void hg_put_from(hg_output *out, const uint8_t *data, size_t size) {
+    hg_put(out, hg_bytes_of(data, size));
+}
+
+void hg_put_string(hg_output *out, const char *text) {
+    hg_put(out, hg_text(text));
+}
+
+void hg_put_number(hg_output *out, size_t size, uint64_t number) {
     uint8_t bytes[8];
-    hg_set_number(bytes, number, size);
-    hg_put(out, hg_bytes_of(bytes, size));
+    hg_set_number(bytes, size, number);
+    hg_put_from(out, bytes, size);
 }
 
 void hg_put_u8(hg_output *out, size_t number) {
-    hg_put_number(out, number, 1);
+    hg_put_number(out, 1, number);
 }
 
 void hg_put_u16(hg_output *out, size_t number) {
-    hg_put_number(out, number, 2);
+    hg_put_number(out, 2, number);
 }
 
 void hg_put_u32(hg_output *out, size_t number) {
-    hg_put_number(out, number, 4);
+    hg_put_number(out, 4, number);
 }
 
 void hg_put_u64(hg_output *out, uint64_t number) {
-    hg_put_number(out, number, 8);
+    hg_put_number(out, 8, number);
 }
 
 void hg_put_text(hg_output *out, hg_bytes text) {
     hg_put_u8(out, text.size);
     hg_put(out, text);
+}
+
+uint64_t hg_divide(uint64_t number, uint32_t divisor) {
+    uint64_t rest = 0;
+    for (int bit = 0; bit < 64; bit++) { /* the quotient moves in as the number moves out */
+        rest = rest << 1 | number >> 63;
+        number <<= 1;
+        if (rest >= divisor) {
+            rest -= divisor;
+            number |= 1;
+        }
+    }
+    return number;
+}
+
+uint64_t hg_max(uint64_t a, uint64_t b) {
+    return a > b ? a : b;
+}
+
+uint32_t hg_clamp(uint32_t value, uint32_t least, uint32_t most) {
+    value = value < most ? value : most;
+    return value > least ? value : least; /* so least wins if the two cross */
 }
 
 uint32_t hg_crc32(uint32_t crc, hg_bytes bytes) {

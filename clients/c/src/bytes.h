@@ -19,6 +19,7 @@ hg_bytes hg_text(const char *text);
 bool hg_equal(hg_bytes a, hg_bytes b);
 
 hg_bytes hg_take(hg_input *in, size_t size);
+hg_input hg_take_part(hg_input *in, size_t size);
 void hg_skip(hg_input *in, size_t size);
 void hg_take_into(hg_input *in, uint8_t *out, size_t size);
 uint64_t hg_take_number(hg_input *in, size_t size);
@@ -28,8 +29,11 @@ uint32_t hg_take_u32(hg_input *in);
 uint64_t hg_take_u64(hg_input *in);
 hg_bytes hg_take_text(hg_input *in); /* after a byte for its length */
 
+hg_output hg_output_to(uint8_t *data, size_t capacity);
 void hg_put(hg_output *out, hg_bytes bytes);
-void hg_put_number(hg_output *out, uint64_t number, size_t size);
+void hg_put_from(hg_output *out, const uint8_t *data, size_t size);
+void hg_put_string(hg_output *out, const char *text);
+void hg_put_number(hg_output *out, size_t size, uint64_t number);
 /* These write the number's lowest bits. */
 void hg_put_u8(hg_output *out, size_t number);
 void hg_put_u16(hg_output *out, size_t number);
@@ -38,7 +42,13 @@ void hg_put_u64(hg_output *out, uint64_t number);
 void hg_put_text(hg_output *out, hg_bytes text);
 
 uint64_t hg_number_at(const uint8_t *data, size_t size);
-void hg_set_number(uint8_t *data, uint64_t number, size_t size);
+void hg_set_number(uint8_t *data, size_t size, uint64_t number);
+
+/* A 32-bit processor has no such instruction, and its compiler's fast helper is ten times as large. */
+uint64_t hg_divide(uint64_t number, uint32_t divisor);
+
+uint64_t hg_max(uint64_t a, uint64_t b);
+uint32_t hg_clamp(uint32_t value, uint32_t least, uint32_t most);
 
 /* CRC-32 as in zlib. Begin with 0. */
 uint32_t hg_crc32(uint32_t crc, hg_bytes bytes);
@@ -51,17 +61,8 @@ static inline hg_input hg_input_of(hg_bytes bytes) {
     return (hg_input){bytes, false};
 }
 
-static inline hg_output hg_output_to(uint8_t *data, size_t capacity) {
-    return (hg_output){data, 0, capacity, false};
-}
-
 static inline hg_bytes hg_written(const hg_output *out) {
     return hg_bytes_of(out->data, out->size);
-}
-
-static inline uint32_t hg_clamp(uint32_t value, uint32_t least, uint32_t most) {
-    value = value < most ? value : most;
-    return value > least ? value : least; /* so least wins if the two cross */
 }
 
 static inline uint32_t hg_at_least(uint32_t value, uint32_t least) {
@@ -74,10 +75,6 @@ static inline uint32_t hg_at_most(uint32_t value, uint32_t most) {
 
 static inline uint64_t hg_min(uint64_t a, uint64_t b) {
     return a < b ? a : b;
-}
-
-static inline uint64_t hg_max(uint64_t a, uint64_t b) {
-    return a > b ? a : b;
 }
 
 #endif

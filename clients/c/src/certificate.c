@@ -29,7 +29,7 @@ static hg_input take_element(hg_input *in, uint8_t *tag) {
     if (tag != NULL) {
         *tag = found;
     }
-    return hg_input_of(hg_take(in, size));
+    return hg_take_part(in, size);
 }
 
 /* Returns the content of the next element that has a tag, or nothing. */
@@ -49,7 +49,7 @@ static bool take_identifier(hg_input *in, const uint8_t wanted[3]) {
 }
 
 static uint32_t take_digits(hg_input *in, size_t count) {
-    hg_input digits = hg_input_of(hg_take(in, count));
+    hg_input digits = hg_take_part(in, count);
     return (uint32_t)hg_take_decimal(&digits);
 }
 
@@ -114,7 +114,7 @@ bool hg_parse_certificate(hg_bytes der, hg_certificate *certificate) {
     certificate->fragment = uri.rest;
     certificate->issued_ns = number_in(certificate, "issued");
     certificate->began_ns = hg_max(certificate->issued_ns, number_in(certificate, "renewed"));
-    certificate->began = (uint32_t)(certificate->began_ns / 1000000000);
+    certificate->began = (uint32_t)hg_divide(certificate->began_ns, 1000000000);
     return ours && certificate->issued_ns != 0 && in.rest.size == 0;
 }
 

@@ -36,10 +36,14 @@ uint32_t hg_since(const hg_client *c, uint64_t time) {
     return time < c->now ? (uint32_t)hg_min(c->now - time, UINT32_MAX) : 0;
 }
 
-uint32_t hg_random_below(const hg_client *c, uint32_t limit) {
+void hg_random(const hg_client *c, uint8_t *out, size_t size) {
     const hg_platform *platform = c->config.platform;
+    platform->random(platform->context, out, size);
+}
+
+uint32_t hg_random_below(const hg_client *c, uint32_t limit) {
     uint8_t bytes[4];
-    platform->random(platform->context, bytes, sizeof bytes);
+    hg_random(c, bytes, sizeof bytes);
     return limit == 0 ? 0 : (uint32_t)hg_number_at(bytes, sizeof bytes) % limit;
 }
 

@@ -20,6 +20,7 @@ void hg_read_timer(hg_client *c);
 /* The time so long from now, and how long ago a time was. Durations have 32 bits, and stop at 49 days. */
 uint64_t hg_after(const hg_client *c, uint32_t ms);
 uint32_t hg_since(const hg_client *c, uint64_t time);
+void hg_random(const hg_client *c, uint8_t *out, size_t size);
 uint32_t hg_random_below(const hg_client *c, uint32_t limit);
 /* Returns from half of a duration to the whole. */
 uint32_t hg_up_to(const hg_client *c, uint32_t ms);

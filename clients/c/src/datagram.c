@@ -38,17 +38,16 @@ void hg_datagram_pad(const hg_client *c, hg_frame *frame) {
 
 /* Begins a request in the client's packet. Its frame is to be appended. */
 static hg_output begin_request(hg_client *c, uint8_t edge, hg_sent *sent) {
-    const hg_platform *platform = c->config.platform;
     uint8_t id[HG_NONCE_SIZE];
-    platform->random(platform->context, id, sizeof id);
+    hg_random(c, id, sizeof id);
     *sent = (hg_sent){.live = true, .at = (uint32_t)c->now, .edge = edge};
     memcpy(sent->echo, id, HG_ECHO_SIZE);
 
     hg_output out = hg_output_to(c->packet + HG_LINE_PREFIX, HG_MAX_DATAGRAM - HG_TAG_SIZE);
     hg_put_u8(&out, REQUEST);
     hg_put_u16(&out, c->pass.ticket_size);
-    hg_put(&out, hg_bytes_of(c->pass.ticket, c->pass.ticket_size));
-    hg_put(&out, hg_bytes_of(id, sizeof id));
+    hg_put_from(&out, c->pass.ticket, c->pass.ticket_size);
+    hg_put_from(&out, id, sizeof id);
     hg_put_u32(&out, hg_date(c));
     hg_put_u16(&out, c->datagrams.marks[edge]);
     return out;
@@ -75,7 +74,7 @@ unsigned hg_datagram_send(hg_client *c, const hg_frame *frame, uint8_t edge, uns
     size_t count = size <= room ? 1 : (size - 1) / (room - PIECE_HEAD) + 1;
     uint8_t id[8];
     if (count > 1) {
-        platform->random(platform->context, id, sizeof id);
+        hg_random(c, id, sizeof id);
     }
     for (size_t index = 0; index < count; index++) {
         hg_sent *sent = &c->datagrams.sent[c->datagrams.next];
@@ -88,7 +87,7 @@ unsigned hg_datagram_send(hg_client *c, const hg_frame *frame, uint8_t edge, uns
             hg_put_u32(&out, PIECE_HEAD - 4 + part);
             hg_put_u8(&out, HG_WIRE_VERSION);
             hg_put_u8(&out, HG_TYPE_PIECE);
-            hg_put(&out, hg_bytes_of(id, sizeof id));
+            hg_put_from(&out, id, sizeof id);
             hg_put_u16(&out, size);
             hg_put_u8(&out, index);
             hg_put_u8(&out, count);

@@ -61,7 +61,7 @@ bool hg_decode_ticket(hg_bytes body, hg_ticket *ticket) {
 static void take_replies(hg_input *in, hg_answer *answer) {
     uint64_t request = hg_take_u64(in);
     for (unsigned count = hg_take_u8(in); count > 0; count--) {
-        hg_input reply = hg_input_of(hg_take(in, 17));
+        hg_input reply = hg_take_part(in, 17);
         if (request++ == 1) {
             answer->reply.result = hg_take_u8(&reply);
             answer->reply.commit = hg_take_u64(&reply);
@@ -139,7 +139,7 @@ bool hg_decode_delivery(hg_bytes body, bool cut, hg_delivery *delivery) {
     if (in.overrun || in.rest.size < tail) {
         return false;
     }
-    hg_input records = hg_input_of(hg_take(&in, in.rest.size - tail));
+    hg_input records = hg_take_part(&in, in.rest.size - tail);
     delivery->place.view = hg_take_u64(&in);
     delivery->place.accepted = hg_take_u64(&in);
     delivery->released = !(hg_take_u8(&in) & TAIL_FORETOLD) && flags & DELIVERY_RELEASED;

@@ -40,7 +40,7 @@ static hg_output begin(hg_frame *frame, uint8_t type) {
 
 static void end(hg_frame *frame, const hg_output *out) {
     frame->head_size = out->size;
-    hg_set_number(frame->head, hg_frame_size(frame) - 4, 4);
+    hg_set_number(frame->head, 4, hg_frame_size(frame) - 4);
 }
 
 void hg_encode_empty(hg_frame *frame, uint8_t type) {
@@ -92,7 +92,7 @@ void hg_encode_write(const hg_platform *platform, hg_output *out, hg_bytes topic
     hg_put(out, payload);
     if (!out->overrun) {
         platform->sha256(platform->context, hg_bytes_of(out->data + summed, out->size - summed), hash);
-        hg_set_number(out->data + start, hg_number_at(hash, 8), 8);
+        hg_set_number(out->data + start, 8, hg_number_at(hash, 8));
     }
 }
 
@@ -107,10 +107,10 @@ void hg_encode_registration(hg_frame *frame, const hg_registration *registration
     hg_output out = begin(frame, HG_TYPE_SUBMIT);
     unsigned writes = registration->write.size > 0;
     hg_put_u64(&out, 0); /* no session */
-    hg_put(&out, hg_bytes_of(registration->nonce, HG_ID_SIZE));
+    hg_put_from(&out, registration->nonce, HG_ID_SIZE);
     hg_put_u64(&out, registration->since);
     hg_put_u8(&out, registration->window);
-    hg_put(&out, hg_bytes_of(registration->finished, HG_ID_SIZE));
+    hg_put_from(&out, registration->finished, HG_ID_SIZE);
     hg_put_u64(&out, writes); /* the first request's number */
     hg_put_u8(&out, writes);
     frame->tail = registration->write;
@@ -161,7 +161,7 @@ static void put_fetch(hg_output *out, uint64_t id, hg_place place, hg_bytes pref
     hg_put_u64(out, 0);       /* since */
     hg_put_u32(out, 1);       /* limit */
     hg_put_u64(out, 0);       /* max bytes, room */
-    hg_put_number(out, 0, 6); /* wait, ahead, replica */
+    hg_put_number(out, 6, 0); /* wait, ahead, replica */
     hg_put_u8(out, is_bare(place) ? 0 : FETCH_HAS_PLACE);
     put_rest_of_place(out, place);
     hg_put_text(out, prefix);
@@ -177,7 +177,7 @@ void hg_encode_collect(hg_frame *frame, uint64_t id, hg_place place, hg_bytes pr
     hg_output out = begin(frame, HG_TYPE_COLLECT);
     hg_put_u16(&out, 0);
     put_fetch(&out, id, place, prefix);
-    hg_set_number(frame->head + HG_FRAME_HEADER, out.size - HG_FRAME_HEADER - 2, 2);
+    hg_set_number(frame->head + HG_FRAME_HEADER, 2, out.size - HG_FRAME_HEADER - 2);
     end(frame, &out);
 }
 
@@ -205,6 +205,6 @@ void hg_encode_have(hg_frame *frame, uint32_t id, uint64_t after) {
 void hg_pad_frame(hg_frame *frame, size_t least_size) {
     if (least_size > frame->head_size) {
         frame->padding = least_size - frame->head_size;
-        hg_set_number(frame->head, least_size - 4, 4);
+        hg_set_number(frame->head, 4, least_size - 4);
     }
 }

@@ -24,7 +24,7 @@ int hg_line_send(hg_client *c, hg_post *post, const hg_frame *frame) {
     }
     size_t size = frame != NULL ? hg_datagram_seal(c, frame, post->edge, &post->sent).size : 0;
     c->packet[0] = OPENING;
-    hg_set_number(c->packet + 1, size, LENGTH);
+    hg_set_number(c->packet + 1, LENGTH, size);
     size_t from = post->line_begun ? 1 : 0;
     int sent = platform->tcp_write(platform->context, number_of(c, post),
                                    hg_bytes_of(c->packet + from, HG_LINE_PREFIX + size - from));

@@ -15,7 +15,7 @@ enum {
 };
 
 uint32_t hg_date(const hg_client *c) {
-    return (uint32_t)((c->now + c->link.date_offset) / HG_SECOND);
+    return (uint32_t)hg_divide(c->now + c->link.date_offset, HG_SECOND);
 }
 
 void hg_set_date(hg_client *c, uint32_t date) {

@@ -151,7 +151,7 @@ static bool take_records(hg_client *c, const hg_delivery *d, bool cut, uint64_t 
         }
         return true;
     }
-    uint64_t life = d->life_ms - d->life_ms / SLOW_TIMER;
+    uint64_t life = d->life_ms - hg_divide(d->life_ms, SLOW_TIMER);
     uint64_t expires = life < HG_NEVER / 2 ? asked_at + life : HG_NEVER;
     if (!d->expired && c->now >= expires && !r->fetched_again) {
         r->fetched_again = true; /* it may only be that the request was slow on its way */
@@ -168,7 +168,7 @@ static hg_bytes keep(hg_client *c, hg_bytes body, bool *cut) {
     c->stream.to_commands = false; /* any Delivery that is arriving by TLS is now lost */
     if (body.size > out.capacity) {
         *cut = true;
-        hg_put(&out, hg_bytes_of(body.data, out.capacity - HG_DELIVERY_TAIL));
+        hg_put_from(&out, body.data, out.capacity - HG_DELIVERY_TAIL);
         body = hg_bytes_of(body.data + body.size - HG_DELIVERY_TAIL, HG_DELIVERY_TAIL);
     }
     hg_put(&out, body);

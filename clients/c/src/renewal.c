@@ -69,13 +69,13 @@ void hg_renewal_failed(hg_client *c) {
 static bool put_request(hg_client *c, hg_output *out) {
     const hg_platform *platform = c->config.platform;
     if (c->renewal.confirming) {
-        hg_put(out, hg_text("{\"confirm\":true}"));
+        hg_put_string(out, "{\"confirm\":true}");
         return true;
     }
     size_t size = platform->signing_request(platform->context, c->packet, sizeof c->packet);
-    hg_put(out, hg_text("{\"request\":\""));
+    hg_put_string(out, "{\"request\":\"");
     hg_put_base64(out, hg_bytes_of(c->packet, (size_t)hg_min(size, sizeof c->packet)));
-    hg_put(out, hg_text("\"}"));
+    hg_put_string(out, "\"}");
     return size > 0 && !out->overrun;
 }
 
@@ -100,7 +100,7 @@ static void take_answer(hg_client *c, hg_bytes answer) {
     hg_output out = hg_output_to(c->config.renewal_buffer, answer.size); /* over the answer itself */
     hg_input dated = hg_input_of(answer);
     hg_take_until(&dated, "\"date_ms\":");
-    uint32_t date = (uint32_t)(hg_take_decimal(&dated) / HG_SECOND);
+    uint32_t date = (uint32_t)hg_divide(hg_take_decimal(&dated), HG_SECOND);
     bool good = !dated.overrun && !hg_contains(answer, "\"error\"");
     if (date != 0) {
         hg_set_date(c, date); /* by a date that is far ahead, each new certificate would be due at once */

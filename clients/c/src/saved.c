@@ -17,33 +17,33 @@ static void code_bytes(coder *k, uint8_t *bytes, size_t size) {
     if (k->loading) {
         hg_take_into(&k->in, bytes, size);
     } else {
-        hg_put(&k->out, hg_bytes_of(bytes, size));
+        hg_put_from(&k->out, bytes, size);
     }
 }
 
 /* Returns the number that is loaded, or the one that it has saved. */
-static uint64_t code_number(coder *k, uint64_t number, size_t size) {
+static uint64_t code_number(coder *k, size_t size, uint64_t number) {
     if (k->loading) {
         return hg_take_number(&k->in, size);
     }
-    hg_put_number(&k->out, number, size);
+    hg_put_number(&k->out, size, number);
     return number;
 }
 
 static void code_u64(coder *k, uint64_t *field) {
-    *field = code_number(k, *field, 8);
+    *field = code_number(k, 8, *field);
 }
 
 static void code_u32(coder *k, uint32_t *field) {
-    *field = (uint32_t)code_number(k, *field, 4);
+    *field = (uint32_t)code_number(k, 4, *field);
 }
 
 static void code_u16(coder *k, uint16_t *field) {
-    *field = (uint16_t)code_number(k, *field, 2);
+    *field = (uint16_t)code_number(k, 2, *field);
 }
 
 static void code_bool(coder *k, bool *field) {
-    *field = code_number(k, *field, 1) != 0;
+    *field = code_number(k, 1, *field) != 0;
 }
 
 enum {
@@ -64,7 +64,7 @@ static void code_state(coder *k, hg_client *c, uint64_t *saved_at) {
     code_bytes(k, &c->link.misses, 1);
 
     code_u64(k, &w->write.label);
-    w->write.outcome = (hg_outcome)code_number(k, w->write.outcome, 1);
+    w->write.outcome = (hg_outcome)code_number(k, 1, w->write.outcome);
     code_bytes(k, &w->write.cause, 1);
     code_u64(k, &w->write.commit);
     code_u64(k, &w->write.offset);
@@ -83,7 +83,7 @@ static void code_state(coder *k, hg_client *c, uint64_t *saved_at) {
     code_u64(k, &r->place.accepted);
     code_u64(k, &r->handed);
     code_u64(k, &r->made);
-    uint64_t due = code_number(k, (unsigned)r->owed | (unsigned)r->missed << 1, 1);
+    uint64_t due = code_number(k, 1, (unsigned)r->owed | (unsigned)r->missed << 1);
     r->owed = due & 1;
     r->missed = due & 2;
     code_u64(k, &r->withheld_after);
@@ -201,8 +201,8 @@ hg_status hg_load(hg_client *c) {
     }
     if (!c->config.platform->clock_kept || c->now < saved_at) {
         if (c->link.date_offset != 0) {
-            hg_set_date(
-                c, (uint32_t)((saved_at + c->link.date_offset) / HG_SECOND)); /* it is no earlier than that */
+            /* It is no earlier than that. */
+            hg_set_date(c, (uint32_t)hg_divide(saved_at + c->link.date_offset, HG_SECOND));
         }
         c->link.date_lags = true;
         c->writer.voucher_until = 0;

@@ -47,7 +47,8 @@ typedef struct {
     uint32_t limit;    /* the end of the record that is being read, or else of the sector */
     uint32_t used;     /* so much of the sector may not be programmed */
     uint32_t sequence; /* the highest in any header, or 0 */
-    uint32_t state;    /* the sequence of the newest state, or 0 if there is none or nothing else */
+    uint32_t state;    /* the sequence of the newest state, or 0 */
+    bool alone;        /* nothing follows the first record */
     bool hides;        /* a read has failed that no torn program explains */
 } scan;
 
@@ -119,9 +120,7 @@ static hg_status scan_sector(scan *s, uint32_t sector, hg_extent newest[HG_RECOR
         }
         at = whole || (at >= begin + CHUNK && at < end) ? end : at + HG_FLASH_UNIT;
     }
-    if (begin == 0 && s->used == end) {
-        s->state = 0;
-    }
+    s->alone = begin == 0 && s->used == end;
     return HG_OK;
 }
 
@@ -137,7 +136,7 @@ hg_status hg_store_scan(hg_store *store, const hg_platform *platform, hg_extent 
         if (status != HG_OK) {
             return status;
         }
-        if (s.state > present) {
+        if (s.state > present && !s.alone) {
             present = s.state;
             store->sector = sector;
             store->used = s.used;
@@ -203,8 +202,8 @@ bool hg_store_append(hg_store *store, const hg_platform *platform, hg_record_kin
     hg_put_u32(&out, ++store->sequence);
     hg_put_u32(&out, size);
     uint32_t crc = hg_crc32(0, hg_written(&out));
-    hg_put_number(&out, crc, CRC);
-    hg_set_number(trailer, hg_crc32(hg_crc32(crc, head), tail), CRC);
+    hg_put_number(&out, CRC, crc);
+    hg_set_number(trailer, CRC, hg_crc32(hg_crc32(crc, head), tail));
 
     programmer p = {.platform = platform, .address = store->sector * platform->sector_size + store->used};
     store->used += footprint(size);

@@ -136,7 +136,7 @@ static size_t read_header(hg_client *c) {
     size_t got = hg_connection_read(c, s->header + s->got, HG_FRAME_HEADER - s->got);
     s->got += (uint32_t)got;
     if (s->got == HG_FRAME_HEADER) {
-        uint64_t length = hg_number_at(s->header, 4);
+        uint32_t length = (uint32_t)hg_number_at(s->header, 4);
         s->to_commands = s->header[5] == HG_TYPE_DELIVERY && c->link.errands[HG_ERRAND_FETCH].active;
         if (length < 2 || length > LARGEST_FRAME || s->header[4] != HG_WIRE_VERSION) {
             hg_connection_fail(c, HG_ERR_PROTOCOL);

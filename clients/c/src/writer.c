@@ -33,13 +33,12 @@ static void start_errand(hg_client *c) {
 
 /* The form of the nonce asks for a voucher. */
 static void begin_registration(hg_client *c, uint64_t since) {
-    const hg_platform *platform = c->config.platform;
     hg_writer *w = &c->writer;
     hg_output out = hg_output_to(w->nonce, HG_ID_SIZE);
-    hg_put(&out, hg_bytes_of(w->id, sizeof w->id));
-    hg_put(&out, hg_text("vch"));
+    hg_put_from(&out, w->id, sizeof w->id);
+    hg_put_string(&out, "vch");
     hg_put_u8(&out, VOUCHER_DAYS);
-    platform->random(platform->context, w->nonce + out.size, HG_ID_SIZE - out.size);
+    hg_random(c, w->nonce + out.size, HG_ID_SIZE - out.size);
     w->since = since;
     w->began = c->now;
     w->sent_blind = false;
@@ -76,10 +75,9 @@ static void finish(hg_client *c, hg_outcome outcome) {
 }
 
 void hg_writer_resume(hg_client *c) {
-    const hg_platform *platform = c->config.platform;
     hg_writer *w = &c->writer;
     if (w->write.outcome == HG_NO_WRITE) {
-        platform->random(platform->context, w->id, sizeof w->id);
+        hg_random(c, w->id, sizeof w->id);
     }
     if (is_pending(w)) {
         w->began = c->now;

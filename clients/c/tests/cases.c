@@ -289,6 +289,15 @@ static void a_certificate_s_end_is_read_in_any_month(void) {
     }
 }
 
+static void division_agrees_with_the_compiler_s(void) {
+    checking = __func__;
+    for (unsigned i = 0; i < 64 * 32; i++) {
+        uint64_t number = i % 3 == 0 ? UINT64_MAX >> i % 64 : draw(UINT64_MAX >> i % 64);
+        uint32_t divisor = 1 + (uint32_t)draw(UINT32_MAX >> i / 64);
+        CHECK(hg_divide(number, divisor) == number / divisor);
+    }
+}
+
 static void a_topic_is_utf8_without_controls(void) {
     static const char *const good[] = {
         "a", " ", "\xc2\x80", "\xc3\xa9", "\xe0\xa0\x80", "\xed\x9f\xbf", "\xf4\x8f\xbf\xbf"};
@@ -740,6 +749,7 @@ int main(void) {
     a_ticket_without_prefixes_still_serves_for_writing();
     a_renewal_may_change_nothing_but_its_dates();
     a_certificate_s_end_is_read_in_any_month();
+    division_agrees_with_the_compiler_s();
     a_topic_is_utf8_without_controls();
     the_least_sector_holds_the_largest_write_and_ticket();
     a_decayed_record_hides_no_later_one();

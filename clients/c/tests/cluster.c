@@ -112,26 +112,26 @@ static const receipt *find_receipt(const uint8_t *nonce) {
 
 static void put_answer(hg_output *out, uint8_t result, const uint8_t *nonce, const receipt *r) {
     bool ended = result == HG_RESULT_STALE, ran = r != NULL && r->commit != 0;
-    hg_put_number(out, result, 1);
-    hg_put_number(out, ended && r != NULL ? 6 : 2, 1);
-    hg_put_number(out, result == HG_RESULT_REGISTERED ? table.newest.session : 0, 8);
-    hg_put_number(out, cluster.commit, 8);
-    hg_put_number(out, result == HG_RESULT_RETRY_LATER ? 300 : 0, 4);
-    hg_put_number(out, 0, 8);
+    hg_put_number(out, 1, result);
+    hg_put_number(out, 1, ended && r != NULL ? 6 : 2);
+    hg_put_number(out, 8, result == HG_RESULT_REGISTERED ? table.newest.session : 0);
+    hg_put_number(out, 8, cluster.commit);
+    hg_put_number(out, 4, result == HG_RESULT_RETRY_LATER ? 300 : 0);
+    hg_put_number(out, 8, 0);
     hg_put(out, hg_bytes_of(nonce, HG_ID_SIZE));
     if (ended && r != NULL) {
-        hg_put_number(out, r->session, 8);
-        hg_put_number(out, ran, 8);
-        hg_put_number(out, r->refused, 2);
-        hg_put_number(out, ran ? hg_extend_digest(0, r->checksum) : 0, 8);
+        hg_put_number(out, 8, r->session);
+        hg_put_number(out, 8, ran);
+        hg_put_number(out, 2, r->refused);
+        hg_put_number(out, 8, ran ? hg_extend_digest(0, r->checksum) : 0);
     }
     bool replies = ran && (!ended || draw(2));
-    hg_put_number(out, 1, 8);
-    hg_put_number(out, replies, 1);
+    hg_put_number(out, 8, 1);
+    hg_put_number(out, 1, replies);
     if (replies) {
-        hg_put_number(out, r->refused ? HG_RESULT_REFUSED : HG_RESULT_REPLAYED, 1);
-        hg_put_number(out, r->commit, 8);
-        hg_put_number(out, r->refused, 8);
+        hg_put_number(out, 1, r->refused ? HG_RESULT_REFUSED : HG_RESULT_REPLAYED);
+        hg_put_number(out, 8, r->commit);
+        hg_put_number(out, 8, r->refused);
     }
 }
 
@@ -174,10 +174,10 @@ void cluster_submit(hg_input request, hg_output *answer, bool by_datagram) {
     }
     put_answer(answer, r == &table.newest ? HG_RESULT_REGISTERED : result, nonce, r);
     bool vouches = w.now < table.voucher_until, refused = r == NULL && since <= table.lost_through;
-    hg_put_number(answer, vouches | (unsigned)refused << 1 | (unsigned)by_datagram << 2, 1);
-    hg_put_number(answer, (table.voucher_until - w.now) / HG_SECOND, vouches ? 4 : 0);
-    hg_put_number(answer, hg_min(w.now - cluster.history_began, UINT32_MAX), refused ? 4 : 0);
-    hg_put_number(answer, cluster_newest_command(), by_datagram ? 8 : 0);
+    hg_put_number(answer, 1, vouches | (unsigned)refused << 1 | (unsigned)by_datagram << 2);
+    hg_put_number(answer, vouches ? 4 : 0, (table.voucher_until - w.now) / HG_SECOND);
+    hg_put_number(answer, refused ? 4 : 0, hg_min(w.now - cluster.history_began, UINT32_MAX));
+    hg_put_number(answer, by_datagram ? 8 : 0, cluster_newest_command());
 }
 
 uint64_t cluster_newest_command(void) {
@@ -195,25 +195,25 @@ static void put_record(hg_output *out, command *c, uint64_t waited_ms) {
     bool expired = w.now >= c->expires, judged = c->expires != HG_NEVER;
     c->notice_sent = c->notice_sent || expired;
     for (int field = 0; field < 6; field++) {
-        hg_put_number(out, field == 2 ? c->commit : 0, 8);
+        hg_put_number(out, 8, field == 2 ? c->commit : 0);
     }
-    hg_put_number(out, (expired ? 0 : c->size) | (uint32_t)judged << 30 | 1U << 28, 4);
+    hg_put_number(out, 4, (expired ? 0 : c->size) | (uint32_t)judged << 30 | 1U << 28);
     hg_put(out, hg_bytes_of("\6\0\1\0k\1\0v", 8));
     if (judged) {
-        hg_put_number(out, 0, 8);
-        hg_put_number(out, expired ? 0 : c->expires - w.now + waited_ms, 8);
-        hg_put_number(out, expired ? 3 : 2, 1);
+        hg_put_number(out, 8, 0);
+        hg_put_number(out, 8, expired ? 0 : c->expires - w.now + waited_ms);
+        hg_put_number(out, 1, expired ? 3 : 2);
     }
     hg_put_text(out, hg_text("commands/meter/valve"));
     hg_put_text(out, hg_text("control"));
     for (size_t i = 0; i < c->size && !expired; i++) {
-        hg_put_number(out, c->commit + i, 1);
+        hg_put_number(out, 1, c->commit + i);
     }
 }
 
 /* Every command survives a step back in time, but a place from before it is sent back to the oldest. */
 void cluster_fetch(hg_input request, hg_output *answer, uint64_t waited_ms) {
-    hg_put_number(answer, hg_take_u64(&request), 8);
+    hg_put_number(answer, 8, hg_take_u64(&request));
     uint64_t after = hg_take_u64(&request);
     hg_take(&request, 42);
     bool foreign = hg_take_u8(&request) & 16 && is_foreign(after, hg_take_u64(&request));
@@ -223,19 +223,19 @@ void cluster_fetch(hg_input request, hg_output *answer, uint64_t waited_ms) {
         next++;
     }
     bool released = next < end && next->cancelled, has_record = next < end && !released;
-    hg_put_number(answer, foreign ? HG_RESULT_INVALID : refused ? HG_RESULT_RETRY_LATER : HG_RESULT_OK, 1);
-    hg_put_number(answer,
-                  64U | (unsigned)foreign << 5 | (unsigned)released << 3 | (!refused && next + 1 >= end), 1);
-    hg_put_number(answer, next + 1 < end ? next->commit : cluster.commit, 8);
-    hg_put_number(answer, table.floor, 8);
-    hg_put_number(answer, cluster.commit, 8);
-    hg_put_number(answer, has_record, 4);
+    hg_put_number(answer, 1, foreign ? HG_RESULT_INVALID : refused ? HG_RESULT_RETRY_LATER : HG_RESULT_OK);
+    hg_put_number(answer, 1,
+                  64U | (unsigned)foreign << 5 | (unsigned)released << 3 | (!refused && next + 1 >= end));
+    hg_put_number(answer, 8, next + 1 < end ? next->commit : cluster.commit);
+    hg_put_number(answer, 8, table.floor);
+    hg_put_number(answer, 8, cluster.commit);
+    hg_put_number(answer, 4, has_record);
     if (has_record) {
         put_record(answer, next, waited_ms);
     }
-    hg_put_number(answer, table.view, 8);
-    hg_put_number(answer, 0, 8);
-    hg_put_number(answer, 0, 1);
+    hg_put_number(answer, 8, table.view);
+    hg_put_number(answer, 8, 0);
+    hg_put_number(answer, 1, 0);
 }
 
 /* A command counts as delivered if an advance passes it without naming it as withheld. */
@@ -250,7 +250,7 @@ static void advance(uint64_t to, uint64_t withheld_after, uint64_t withheld_thro
 }
 
 void cluster_position(hg_input request, hg_output *answer) {
-    hg_put_number(answer, hg_take_u64(&request), 8);
+    hg_put_number(answer, 8, hg_take_u64(&request));
     uint8_t op = hg_take_u8(&request), result = HG_RESULT_OK;
     uint64_t commit = hg_take_u64(&request), after = 0, through = 0;
     hg_take_text(&request);
@@ -273,10 +273,10 @@ void cluster_position(hg_input request, hg_output *answer) {
     } else {
         advance(commit, after, through);
     }
-    hg_put_number(answer, result, 1);
-    hg_put_number(answer, w.position, 8);
-    hg_put_number(answer, table.made, 8);
-    hg_put_number(answer, 0, 1);
-    hg_put_number(answer, table.view, 8);
-    hg_put_number(answer, 0, 8);
+    hg_put_number(answer, 1, result);
+    hg_put_number(answer, 8, w.position);
+    hg_put_number(answer, 8, table.made);
+    hg_put_number(answer, 1, 0);
+    hg_put_number(answer, 8, table.view);
+    hg_put_number(answer, 8, 0);
 }

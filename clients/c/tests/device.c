@@ -75,7 +75,7 @@ void device_publish(size_t size) {
     if (device_is_pending()) {
         CHECK(hg_publish(&d.client, 0, "t", payload, size) == HG_ERR_BUSY);
     } else if (d.taken + 1 < WRITES) {
-        hg_set_number(payload, d.published = d.taken + 1, 8);
+        hg_set_number(payload, 8, d.published = d.taken + 1);
         w.unprovable[d.published] = d.client.cluster[0] != 0 && d.client.cluster[0] != cluster.id;
         need_flash(hg_publish(&d.client, d.published, "t", payload, size));
         d.taken = d.published;

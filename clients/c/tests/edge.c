@@ -86,7 +86,7 @@ static void send_datagram(route to, uint8_t *datagram, size_t size) {
     uint8_t length[2];
     size = chance(w.faults.hostile / 8) ? spoil(datagram, size, HG_MAX_DATAGRAM) : size;
     if (to.way != UDP) {
-        hg_set_number(length, size, sizeof length);
+        hg_set_number(length, sizeof length, size);
         send_to_device(to, hg_bytes_of(length, spoil(length, sizeof length, sizeof length)));
     }
     send_to_device(to, hg_bytes_of(datagram, size));
@@ -97,24 +97,24 @@ static void reply(request *r, uint8_t type, hg_bytes body) {
     static uint8_t bytes[LARGEST_FRAME];
     hg_output out = hg_output_to(bytes, r->from.way == TLS ? sizeof bytes : HG_MAX_DATAGRAM - HG_TAG_SIZE);
     if (r->from.way != TLS) {
-        hg_put_number(&out, 0xd2, 1);
+        hg_put_number(&out, 1, 0xd2);
         hg_put(&out, hg_bytes_of(r->echo, HG_ECHO_SIZE));
-        hg_put_number(&out, draw(UINT64_MAX), 8);
-        hg_put_number(&out, 0, 4);
-        hg_put_number(&out, date(), 4);
-        hg_put_number(&out, marks[r->from.edge], 2);
-        hg_put_number(&out, r->replies++, 1);
+        hg_put_number(&out, 8, draw(UINT64_MAX));
+        hg_put_number(&out, 4, 0);
+        hg_put_number(&out, 4, date());
+        hg_put_number(&out, 2, marks[r->from.edge]);
+        hg_put_number(&out, 1, r->replies++);
     }
     size_t frame = out.size;
     if (type != 0) {
-        hg_put_number(&out, 0, 4);
-        hg_put_number(&out, HG_WIRE_VERSION, 1);
-        hg_put_number(&out, chance(w.faults.hostile / 8) ? draw(54) : type, 1);
+        hg_put_number(&out, 4, 0);
+        hg_put_number(&out, 1, HG_WIRE_VERSION);
+        hg_put_number(&out, 1, chance(w.faults.hostile / 8) ? draw(54) : type);
         hg_put(&out, body);
         CHECK(!out.overrun);
         size_t head = frame + HG_FRAME_HEADER;
         out.size = head + spoil(bytes + head, body.size, out.capacity - head);
-        hg_set_number(bytes + frame, out.size - frame - 4, 4);
+        hg_set_number(bytes + frame, 4, out.size - frame - 4);
     }
     out.size = chance(w.faults.hostile / 8)
                    ? 21 + spoil(bytes + 21, (size_t)hg_max(out.size, 21) - 21, out.capacity - 21)
@@ -134,7 +134,7 @@ static bool is_short(unsigned edge) {
 
 static void tell_news(request *r, bool registered) {
     uint8_t news[10] = {HG_RESULT_OK, (uint8_t)(registered | is_short(r->from.edge) << 3)};
-    hg_set_number(news + 2, cluster_newest_command(), 8);
+    hg_set_number(news + 2, 8, cluster_newest_command());
     reply(r, HG_TYPE_NEWS, hg_bytes_of(news, sizeof news));
 }
 
@@ -189,13 +189,13 @@ static void take_listen(request *r, uint8_t type, hg_input in) {
 }
 
 static void give_ticket(const request *r, hg_output *out) {
-    hg_put_number(out, date(), 4);
-    hg_put_number(out, date() + TICKET_SECONDS, 4);
-    hg_put_number(out, marks[r->from.edge], 2);
+    hg_put_number(out, 4, date());
+    hg_put_number(out, 4, date() + TICKET_SECONDS);
+    hg_put_number(out, 2, marks[r->from.edge]);
     memset(out->data + out->size, 't', TICKET_SIZE);
-    hg_put_number(out, cluster.id, 1);
-    hg_put_number(out, r->from.connection, 4);
-    hg_put_number(out, date() + TICKET_SECONDS, 4);
+    hg_put_number(out, 1, cluster.id);
+    hg_put_number(out, 4, r->from.connection);
+    hg_put_number(out, 4, date() + TICKET_SECONDS);
     out->size += TICKET_SIZE - 9;
 }
 
@@ -315,8 +315,8 @@ void edge_accept(route from, bool for_renewal) {
     stream.cluster = cluster.id;
     stream.for_renewal = for_renewal;
     stream.size = 0;
-    hg_set_number(greeting + 16, cluster.commit, 8);
-    hg_set_number(greeting + 29, w.now - cluster.history_began, 8);
+    hg_set_number(greeting + 16, 8, cluster.commit);
+    hg_set_number(greeting + 29, 8, w.now - cluster.history_began);
     if (!for_renewal) {
         reply(&(request){.from = from}, HG_TYPE_GREETING, hg_bytes_of(greeting, sizeof greeting));
     }

@@ -53,8 +53,8 @@ static void boot_from(hg_bytes image) {
     for (size_t at = 0; at + 20 < SECTOR && hg_number_at(flash + at + 8, 4) < SECTOR - 20 - at;) {
         size_t size = (size_t)hg_number_at(flash + at + 8, 4);
         uint32_t crc = hg_crc32(0, hg_bytes_of(flash + at, 12));
-        hg_set_number(flash + at + 12, crc, 4);
-        hg_set_number(flash + at + 16 + size, hg_crc32(crc, hg_bytes_of(flash + at + 16, size)), 4);
+        hg_set_number(flash + at + 12, 4, crc);
+        hg_set_number(flash + at + 16 + size, 4, hg_crc32(crc, hg_bytes_of(flash + at + 16, size)));
         at += (20 + size + HG_FLASH_UNIT - 1) / HG_FLASH_UNIT * HG_FLASH_UNIT;
     }
     if (hg_open(&d.client, &config) == HG_OK) {

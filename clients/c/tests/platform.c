@@ -44,7 +44,7 @@ static void random_bytes(void *context, uint8_t *out, size_t size) {
 
 static void spread(uint64_t hash, uint8_t *out, size_t size) {
     for (size_t i = 0; i < size; i += 8) {
-        hg_set_number(out + i, hash = hg_extend_digest(hash, i), 8);
+        hg_set_number(out + i, 8, hash = hg_extend_digest(hash, i));
     }
 }
 
@@ -76,13 +76,13 @@ bool toy_open(void *context, const uint8_t *key, const uint8_t *nonce, hg_bytes 
 /* Puts a tag and a length before all that has been written since a place. */
 static void wrap(hg_output *out, size_t from, uint8_t tag) {
     size_t size = out->size - from;
-    hg_put_number(out, 0, 4);
+    hg_put_number(out, 4, 0);
     memmove(out->data + from + 4, out->data + from, size);
     memcpy(out->data + from, (uint8_t[]){tag, 0x82, (uint8_t)(size >> 8), (uint8_t)size}, 4);
 }
 
 static void put_element(hg_output *out, uint8_t tag, const char *content) {
-    hg_put_number(out, tag, 1);
+    hg_put_number(out, 1, tag);
     hg_put_text(out, hg_text(content));
 }
 
