@@ -19,6 +19,8 @@ type packetIDs struct {
 	spareIDs []uint16 // longest unused first
 	repeated bool
 	withheld withheldIDs
+	// keepsSpare says that spareIDs must not be empty once an id has been taken: see renumber.
+	keepsSpare bool
 }
 
 // withheldIDs is wire.MQTTOutbox.Withheld.
@@ -55,13 +57,17 @@ func (sub *subscriber) isInUse(id uint16) bool {
 }
 
 // takeID returns the packet id for a record at QoS 2. It must not be sent before the outbox is stored.
-func (sub *subscriber) takeID(commit wire.Commit) uint16 {
+func (sub *subscriber) takeID(commit wire.Commit) (id uint16) {
 	i := slices.IndexFunc(sub.spareIDs, func(id uint16) bool { return !sub.isInUse(id) }) // by a message at QoS 1
 	if i < 0 {
-		return sub.drawID(commit)
+		id = sub.drawID(commit)
+	} else {
+		id = sub.spareIDs[i]
+		sub.spareIDs = slices.Delete(sub.spareIDs, i, i+1)
 	}
-	id := sub.spareIDs[i]
-	sub.spareIDs = slices.Delete(sub.spareIDs, i, i+1)
+	if sub.keepsSpare && len(sub.spareIDs) == 0 {
+		sub.spareIDs = append(sub.spareIDs, sub.drawID(commit))
+	}
 	return id
 }
 
@@ -81,12 +87,17 @@ func (sub *subscriber) drawID(start wire.Commit) uint16 {
 
 // renumber has restored deliveries begin again under new ids. It is for a gateway's session that has gone back in time:
 // its client may hold any command of the lost history under an old id, and that id's PUBREL would run the command.
-// wire.MQTTOutbox.Doubt has marked them as Repeated, so those that have begun since keep their ids.
+//
+// It must happen once for each restore, though the session can stay doubted for many connections. wire.MQTTOutbox.Doubt leaves no spare id,
+// and marks the deliveries as Repeated. Every outbox that has a later id is stored with a spare one, and that tells the two apart.
 func (sub *subscriber) renumber(stored []wire.MQTTOutgoing) {
+	if sub.keepsSpare = true; len(sub.spareIDs) > 0 {
+		return
+	}
 	for _, old := range stored {
 		if o := sub.outgoing.withID(old.ID); o != nil && (old.Repeated || old.AnyCopy) {
 			sub.withholdID(o.ID)
-			o.ID, o.Received, o.Repeated = sub.drawID(o.Commit), false, false
+			o.ID, o.Received, o.Repeated = sub.takeID(o.Commit), false, false
 			o.revision = sub.revision
 		}
 	}

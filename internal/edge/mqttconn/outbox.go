@@ -58,8 +58,9 @@ const (
 
 func (sub *subscriber) inheritOutbox(found *wire.MQTTOutbox) {
 	sub.outbox = outbox{
-		packetIDs: packetIDs{found.Drawn, found.Spare, found.Repeated, withheldIDs{ids: found.Withheld}}, former: found.Former,
-		revision: found.Revision, storedRevision: found.Revision,
+		packetIDs: packetIDs{drawn: found.Drawn, spareIDs: found.Spare, repeated: found.Repeated, withheld: withheldIDs{ids: found.Withheld}},
+		former:    found.Former,
+		revision:  found.Revision, storedRevision: found.Revision,
 		goodbyes: goodbyes{habits: found.Habits},
 	}
 	for _, stored := range found.Outgoing {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"corvale.example/harrowgate/internal/lab/mqttclient"
 	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -63,6 +64,39 @@ func TestAfterARestoreAGatewaysDeliveriesBeginAgainUnderNewIDs(t *testing.T) {
 			if got := r.run(true); !slices.Equal(got, []string{"own/close"}) || !slices.Contains(r.kept.Withheld, 12) {
 				t.Errorf("the program gets %q, and the withheld ids are %v", got, r.kept.Withheld)
 			}
+		}
+	}
+}
+
+// The session stays doubted while no connection is seen to end.
+func TestARestoreGivesADeliveryANewIDOnlyOnce(t *testing.T) {
+	for name, restored := range map[string]wire.MQTTOutbox{
+		"begun since": {Revision: 1, Drawn: 500},
+		"restored":    {Revision: 1, Drawn: 500, Outgoing: []wire.MQTTOutgoing{{ID: 12, Commit: 11}}},
+		"of format 5": {Outgoing: []wire.MQTTOutgoing{{ID: 12, Commit: 11, AnyCopy: true}}},
+	} {
+		session := atQoS2("own/#")
+		session.MQTTOutbox = restored
+		connect := func() (*rig, mqttclient.Packet) {
+			session.Present, session.Doubted, session.Finishing = true, true, true
+			r := resumedRig(t, true, session, 10)
+			if r.deliverTo(1, wire.Delivery{}, record(11, "own/close")); len(r.got) != 1 {
+				t.Fatalf("%s: the client gets %+v", name, r.got)
+			}
+			session = r.kept
+			return r, r.got[0]
+		}
+		session.Doubt()
+		_, first := connect()
+		r, second := connect()
+		r.send(r.Ack(nil, mqtt.PubRec, second.ID))
+		session = r.kept
+		if _, third := connect(); first.ID == 12 || second.ID != first.ID || third.ID != first.ID || third.Type != mqtt.PubRel {
+			t.Errorf("%s: the connections get ids %d, %d and %d, the last in a %v", name, first.ID, second.ID, third.ID, third.Type)
+		}
+		session.Doubt()
+		if _, again := connect(); again.ID == first.ID || again.Type != mqtt.Publish {
+			t.Errorf("%s: after another restore, the client gets a %v with id %d", name, again.Type, again.ID)
 		}
 	}
 }
