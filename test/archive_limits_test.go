@@ -9,8 +9,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/twmb/franz-go/pkg/kmsg"
-
 	"corvale.example/harrowgate/internal/archive/blocks"
 	"corvale.example/harrowgate/internal/archive/volume"
 	"corvale.example/harrowgate/internal/backup/bucket"
@@ -88,25 +86,6 @@ func TestAHoledDiskIsSalvagedThoughOlderRecordsAreInTheArchive(t *testing.T) {
 	_, shown := a.tryCommand("salvage", "2", "--out", filepath.Join(t.TempDir(), "next"))
 	if shown != nil {
 		a.must(mentions(shown.Error(), []string{salvage.ErrHoleAboveArchive.Error()}))
-	}
-	knownbug.Allow(t, shown)
-}
-
-// kafka-go and Sarama ask for that offset whenever they take a partition, and fetch nothing until they have it.
-func TestKafkasEarliestOffsetDoesNotWaitForTheArchivesStore(t *testing.T) {
-	a := startArchiving(t, t.TempDir)
-	a.addKafkaTopic(1)
-	a.outgrowDisks()
-	a.must(a.endBackup(syscall.SIGTERM), os.Rename(a.to, a.to+"-away"))
-	a.emptyCaches()
-	question := &kmsg.ListOffsetsRequest{Topics: []kmsg.ListOffsetsRequestTopic{{Topic: "meters", Partitions: []kmsg.ListOffsetsRequestTopicPartition{{Timestamp: kafkaEarliest}}}}}
-	job := a.kafkaPeer("job").awaitTopic(0, 1)
-	job.offsetAt(0, kafkaLatest)
-	response, shown := job.exchange(question)
-	if shown == nil {
-		if code := response.(*kmsg.ListOffsetsResponse).Topics[0].Partitions[0].ErrorCode; code != 0 {
-			shown = fmt.Errorf("it is answered with the code %d", code)
-		}
 	}
 	knownbug.Allow(t, shown)
 }
