@@ -40,4 +40,6 @@ Giving up everything let one large holder [cost every meter its commands](bugs/a
 
 A holder is a prefix or MQTT filter, called an *interest* in the code, since giving up one gateway frees nothing while another follows the same prefix. The primary reads about 8 KiB at 16 places of the held log, and from 16 parcels. It gives up interests in order of their estimated size, until the rest fits. A record stays while any other interest has yet to read it.
 
+An independent test, by a model, lost a few small holders beside the large one in 2 of 24 runs. The likely cause is a place that falls on their commands, which then stand for a sixteenth of the log. So a first round takes nothing that is under an eighth of the largest. Holders of the second rank then cost another 5 s.
+
 A second round waits for the sweep to pass over every topic. Otherwise, with millions of topics, it would find the log still held, see only the small holders, and give those up. That wait is in the state, so a new primary keeps to it. After three rounds without the log moving on, everything is given up as before: the limit must keep writes going whatever holds the log.

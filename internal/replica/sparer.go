@@ -84,7 +84,7 @@ func (n *Node) watchSpared(now time.Duration) {
 // giveUpLargest samples the spared records, and gives up the interests that hold the most. Each round leaves half as much
 // room as the last. If it finds none, as when the records are unreadable, it gives up all.
 func (n *Node) giveUpLargest() {
-	t, k := n.term, n.applied.keeping
+	t, k, first := n.term, n.applied.keeping, n.term.sparer.rounds == 0
 	room := min(n.applied.Limits.MaxBytes/sparedShare, KeptLimit(n.keepingBudget())) >> t.sparer.rounds
 	t.sparer.rounds, t.sparer.stretch, t.sparer.choosing = t.sparer.rounds+1, k.Spared, true
 	log := coldlog.NewLog(n.archivist.cache, n.applied.archive.List, n.machine.broker.NewDecoder(), n.disk, nil)
@@ -93,7 +93,7 @@ func (n *Node) giveUpLargest() {
 	var largest []broker.Interest
 	n.host.Spawn(func() { samples = sampleSpared(reader, &k) }, func() {
 		n.archivist.cache.Supply(log, nil)
-		n.Query(func(b *broker.Broker) { largest = b.LargestInterests(samples, room, interestsPerRound) }, func() {
+		n.Query(func(b *broker.Broker) { largest = b.LargestInterests(samples, room, interestsPerRound, first) }, func() {
 			if t.sparer.choosing = false; n.term == t && (len(largest) > 0 || !log.Lacks()) { // the next round finds what the archive has supplied
 				n.stopSparing(largest)
 			}

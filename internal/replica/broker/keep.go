@@ -53,8 +53,8 @@ func (b *Broker) giveUp(body []byte) error {
 }
 
 // LargestInterests is topiclog.State.LargestInterests.
-func (b *Broker) LargestInterests(samples []SparedSample, room int64, most int) []Interest {
-	return b.topicLog.LargestInterests(samples, room, most)
+func (b *Broker) LargestInterests(samples []SparedSample, room int64, most int, first bool) []Interest {
+	return b.topicLog.LargestInterests(samples, room, most, first)
 }
 
 // UnsparedFor is topiclog.State.UnsparedFor.

@@ -77,8 +77,9 @@ type SparedSample struct {
 }
 
 // LargestInterests returns those to give up, largest first, so that the spared records fit in room. It returns
-// at least one if any sample is spared, and at most so many.
-func (st *State) LargestInterests(samples []SparedSample, room int64, most int) (chosen []Interest) {
+// at least one if any sample is spared, and at most so many. A first round leaves those that are under an eighth of
+// the largest: a few small records that a sample happens to fall on seem to be a sixteenth of the log.
+func (st *State) LargestInterests(samples []SparedSample, room int64, most int, first bool) (chosen []Interest) {
 	held := map[Interest][]int{} // places in samples
 	holders := make([]int, len(samples))
 	size := map[Interest]int64{}
@@ -98,7 +99,7 @@ func (st *State) LargestInterests(samples []SparedSample, room int64, most int) 
 	room = min(room, total-1)
 	// Of two that hold the same records, the wider goes first.
 	for _, interest := range slices.SortedFunc(maps.Keys(size), func(a, b Interest) int { return cmp.Or(cmp.Compare(size[b], size[a]), compareInterests(a, b)) }) {
-		if total <= room || len(chosen) == most {
+		if total <= room || len(chosen) == most || first && len(chosen) > 0 && size[interest] < size[chosen[0]]/8 {
 			break
 		}
 		chosen = append(chosen, interest)
