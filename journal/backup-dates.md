@@ -27,6 +27,9 @@ The seam had the time of the machine that ran the command. That served three end
 | Leave the seam's clock at the survivor's. | The first cold start then skips the survivor's age a second time. The numbers of an unknown earlier successor would lie in that skip, where they count as proof of old disks, or above the new ones. |
 | Raise the clock no further than the first waiting command's expiry. | Outboxes hold expiries too, and the catalog would still have the wrong date. |
 | Count the raise as skipped, and have the first primary give it back. | It needs new state, so a restore in format 7 would not have it. |
-| *Built:* keep the survivor's date, and end the seam with a jump of the clock, of the lead and of the skipped time together. | The date and the expiry clock stand still. The first cold start comes before the seam is applied, so its skip is as before. |
+| *Built, and replaced:* keep the survivor's date, and end the seam with a jump of the clock, of the lead and of the skipped time together. The first primary jumps as always. | The date and the expiry clock stand still, and the first cold start skips no more than before. But each successor's clock stayed ahead by its survivor's age, and [a write ran late](bugs/successors-clock-depended-on-its-survivors-age.md). |
+| Put the machine's time only in a last entry without a date. | An entry's clock never falls, and the first primary starts from it. |
+| *Built:* the same jump, of two days at most, and the first primary makes only the rest of a whole jump. | Every successor has the clock that it had in 0.7.0. It needs no new state: the part that has been made is the remainder of the skipped time. |
 
-A salvage over a hole writes the seam into its checkpoint, so its first start does skip the survivor's age again. That matters only to the clients of a second successor of which no trace is found.
+Two days leave eight for the primary's part, which is more than any deadline. The seam of an older survivor is dated two days before the machine's time.
+A primary of 0.7.0 would add a whole jump, so a log in format 7 or earlier still gets a seam with the machine's time.

@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
@@ -182,4 +183,37 @@ func TestADiscardMarksOnlyTheConsumersThatItStops(t *testing.T) {
 	c.publish(meter, "meters/1", "new")
 	read("meters/", "behind --skip-released")
 	expectMarked("")
+}
+
+func TestNoGatewayIsSilentInTheTimeThatAnUnfinishedRestoreHasLost(t *testing.T) {
+	c, to, list := startCalm(t, oneSmallGroup), t.TempDir(), filepath.Join(t.TempDir(), "fleet.csv")
+	c.must(os.WriteFile(list, []byte("meter\n"), 0o600))
+	ask := func(c *cluster, span time.Duration) (string, error) {
+		return c.tryCommand("gateways", "--silent", span.String(), "--list", list)
+	}
+	awaitSilence := func(c *cluster, span time.Duration) {
+		c.eventually("the gateway is silent", func() error {
+			out, err := ask(c, span)
+			return errors.Join(err, mentions(out, []string{"meter\tsilent"}))
+		})
+	}
+	c.storeTags("meter", 1)
+	c.command(argv("backup --timeout 50s --to " + to))
+	copied := time.Now()
+	c.storeTags("meter", 2)
+	awaitSilence(c, 5*time.Second)
+	lost := time.Now()
+	c.storeTags("meter", 3)
+
+	next := c.restoreFrom(to)
+	next.eventually("a question is about a time between the copy and the last write", func() error {
+		span := (time.Since(copied) - 2*time.Second).Truncate(time.Second)
+		out, err := ask(next, span)
+		if err != nil || time.Since(lost) >= span {
+			return errors.Join(err, errors.New("it took too long"))
+		}
+		next.must(mentions(out, []string{"meter\tunknown"}))
+		return nil
+	})
+	awaitSilence(next, time.Second) // the lost time has an end
 }

@@ -40,7 +40,7 @@ func (n *Node) coldSkip(head vsr.Header) (numbers wire.Commit, clock uint64) {
 	n.history.backupDue = n.host.Now() + backupPatience
 	timing := n.applied.timing
 	clock = n.clock.Now().Millis()
-	likely := cmp.Or(clock, uint64(max(0, n.Date().Add(timing.Lead).UnixMilli())))
+	likely := cmp.Or(clock, uint64(max(0, n.Date().Add(timing.Lead-wire.BegunJump(timing.Skipped)).UnixMilli())))
 	return SkipAfter(head, likely, timing.Skipped, n.host.Random), clock
 }
 

@@ -40,7 +40,9 @@ func TestAClusterThatWasPutBackStops(t *testing.T) {
 	} {
 		restoreAfter(t, how, func(w *World) {
 			w.put()
-			w.churn(3) // so that each disk knows the write to be committed
+			if how.absent {
+				w.churn(3) // so that each disk knows the write to be committed
+			}
 			w.cleanups = append(w.cleanups, func() {
 				if w.Paths[path] == 0 {
 					t.Errorf("%+v did not reach %q", how, path)

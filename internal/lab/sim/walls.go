@@ -22,6 +22,7 @@ type clockHistory struct {
 	longestJump time.Duration
 
 	lastClock, lastExpiry time.Duration // of the last committed entry
+	begunJump             time.Duration // by a seam, as of that entry
 	jumpedTo              time.Duration // the clock after its last jump in format 5
 	lostCounts            int           // committed entries in which the clock has jumped
 	// blindGain is what those may have added to the expiry clock, whose primaries had not read every wall clock.
@@ -65,7 +66,7 @@ func (o *oracle) checkClocks(e vsr.Entry) {
 	for _, m := range w.machines {
 		o.fastest = max(o.fastest, m.wallError) // stories set their own
 	}
-	if o.lastClock != 0 && now-o.lastClock >= wire.ClockJump {
+	if o.lastClock != 0 && now-o.lastClock >= wire.ClockJump-o.begunJump {
 		o.lostCounts++
 		if e.Kind == vsr.KindBatch {
 			o.jumpedTo = now
@@ -75,7 +76,7 @@ func (o *oracle) checkClocks(e vsr.Entry) {
 			o.blindGain += o.fastest
 		}
 	}
-	o.lastClock = now
+	o.lastClock, o.begunJump = now, wire.BegunJump(o.reference.Timing().Skipped)
 	if e.Kind != vsr.KindBatch {
 		return
 	}

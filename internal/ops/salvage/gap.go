@@ -8,6 +8,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/registry"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/archived"
 	"corvale.example/harrowgate/internal/replica/broker"
@@ -19,6 +20,9 @@ import (
 // commandsPerEntry keeps each entry of a seam quick to apply.
 const commandsPerEntry = 1024
 
+// longestJump is the most of a wire.ClockJump that seams make. The rest is still longer than any deadline.
+const longestJump = 48 * time.Hour
+
 // A Seam is what a successor's log adds to the survivor's.
 type Seam struct {
 	ID, Parent  config.ID // of the group's new history, and of the one that it goes on from
@@ -26,7 +30,7 @@ type Seam struct {
 	Lineup      vsr.Lineup // of the new history's replicas,
 	Replicas    int        // which are so many
 	Random      func() uint64
-	Now         time.Time              // by one machine's clock, so it dates no entry and ends no expiry: see jump
+	Now         time.Time              // by one machine's clock, which may be wrong: see firstClock
 	Revocations []registry.RevokedName // which the survivor may lack
 	Earlier     []registry.Salvage     // of the same group, whose histories readers may have seen
 	Follow      [][]byte               // the commands that tell of the register's followers, whose holds the survivor may lack
@@ -66,19 +70,34 @@ func (s Seam) names(shared wire.Commit, rolledBack wire.Skips) (names []broker.N
 	return admin.WithNewerNames(names, s.Names)
 }
 
-// clock returns the cluster's clock at the seam's end. That is ahead of Now by the survivor's lead.
+// clock returns the cluster's clock at Now. That is ahead of the date by the survivor's lead.
 func (s Seam) clock(head vsr.Header, lead time.Duration) uint64 {
 	return max(head.Clock, uint64(max(0, s.Now.Add(lead).UnixMilli())))
 }
 
-// jump returns the entry that takes the clock to Now, if that is later. As in any jump of the clock, the date and the expiry clock stand still,
-// and the first primary moves them by the replicas' wall clocks. Its cold start comes before this entry is applied, and so skips only the numbers of the time since Now.
+// lastClock returns that of the seam's end. The survivor may end with an earlier seam, whose jump is not made again.
+func (s Seam) lastClock(head vsr.Header, timing broker.Timing) uint64 {
+	return s.clock(head, timing.Lead-wire.BegunJump(timing.Skipped))
+}
+
+// firstClock returns that of the seam's entries, but for the jump. It is the survivor's, if a jump can take it from there to Now.
+func (s Seam) firstClock(head vsr.Header, timing broker.Timing) uint64 {
+	end := s.lastClock(head, timing)
+	if !wire.Format(head.Format).Has(rule.SeamBeginsJump) {
+		return end
+	}
+	room := uint64(max(0, longestJump-wire.BegunJump(timing.Skipped)).Milliseconds())
+	return max(head.Clock+1, end-min(end, room)) // later than the survivor, so that a restore of its last time ends before the seam
+}
+
+// jump returns the entry that takes the clock to Now, if that is later, so that the first cold start skips only the numbers of the time since.
+// As in any jump of the clock, the date and the expiry clock stand still. The first primary moves them by the replicas' wall clocks, and makes the rest of the jump.
 func (s Seam) jump(head vsr.Header, timing broker.Timing) []vsr.Entry {
-	by := time.Duration(s.clock(head, timing.Lead)-head.Clock) * time.Millisecond
+	by := time.Duration(s.lastClock(head, timing)-head.Clock) * time.Millisecond
 	if by <= broker.LeadTolerance {
 		return nil
 	}
-	head.Clock = s.clock(head, timing.Lead)
+	head.Clock = s.lastClock(head, timing)
 	buf, numbers := broker.AppendTiming(make([]byte, vsr.HeaderSize), timing, broker.Timing{Lead: timing.Lead + by, Skipped: timing.Skipped + by, Margin: timing.Margin})
 	return []vsr.Entry{following(head, 0, numbers, buf)}
 }
@@ -137,11 +156,7 @@ func (s Seam) entries(head vsr.Header, skip wire.Commit, timing broker.Timing, r
 	for _, name := range s.lacking {
 		head.Format = max(head.Format, uint8(name.Format()))
 	}
-	if head.Clock == 0 { // format 1 has no date to go on from, and no expiries
-		head.Clock = s.clock(head, timing.Lead)
-	} else {
-		head.Clock++ // so that a restore of the survivor's last time ends before the seam
-	}
+	head.Clock = s.firstClock(head, timing)
 	add := func(skipped wire.Commit, numbers int, buf []byte) {
 		e := following(head, skipped, numbers, buf)
 		entries, head = append(entries, e), e.Header

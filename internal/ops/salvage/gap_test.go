@@ -9,6 +9,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/clock"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -30,22 +31,71 @@ func TestSeamCommitsRevocationsWhateverTheSurvivorsLead(t *testing.T) {
 	}
 }
 
+var lost = time.Date(2031, 5, 1, 12, 0, 0, 0, time.UTC)
+
+// survivorOf returns a log whose clock has jumped once, and which ends when its cluster was lost.
+func survivorOf(format wire.Format) (*broker.Broker, vsr.Header) {
+	state := broker.New()
+	buf, numbers := broker.AppendTiming(make([]byte, vsr.HeaderSize), broker.Timing{}, broker.Timing{Lead: wire.ClockJump, Skipped: wire.ClockJump})
+	head := following(vsr.Header{Format: uint8(format), Clock: uint64(lost.Add(wire.ClockJump).UnixMilli())}, 0, numbers, buf)
+	state.Apply(head, nil)
+	return state, head.Header
+}
+
 func TestTheOperatorsClockMovesNeitherTheDateNorTheExpiryClock(t *testing.T) {
-	lost := time.Date(2031, 5, 1, 12, 0, 0, 0, time.UTC)
-	for _, ahead := range []time.Duration{-time.Hour, 0, time.Hour, 400 * 24 * time.Hour} {
-		state := broker.New()
-		head := vsr.Seal(vsr.Header{
-			Op: 1, Last: 1, Numbers: 1, Kind: vsr.KindBatch, Format: uint8(wire.Format7), Clock: uint64(lost.Add(wire.ClockJump).UnixMilli()),
-		}, broker.AppendLead(make([]byte, vsr.HeaderSize), wire.ClockJump))
-		state.Apply(head, nil)
+	for _, ahead := range []time.Duration{-time.Hour, 0, time.Hour, 48 * time.Hour} {
+		state, head := survivorOf(wire.Format8)
 		expiry := state.ExpiryClock()
-		for _, e := range (Seam{Now: lost.Add(ahead)}).entries(head.Header, 1000, state.Timing(), nil) {
+		for _, e := range (Seam{Now: lost.Add(ahead)}).entries(head, 1000, state.Timing(), nil) {
 			state.Apply(e, nil)
 			if date, _ := state.Leads().Date(&e.Header); date.Sub(lost) != time.Millisecond || state.ExpiryClock() != expiry+1 || state.Err() != nil {
 				t.Errorf("a clock that is %v ahead gives the date %v, and adds %d ms to the expiry clock: %v", ahead, date, state.ExpiryClock()-expiry, state.Err())
 			}
 		}
 	}
+}
+
+// A successor whose clock was behind another's would take that one's deadlines after they had passed.
+func TestEverySuccessorOfALogHasTheSameClock(t *testing.T) {
+	const day = 24 * time.Hour
+	for format, wrongs := range map[wire.Format][]time.Duration{wire.Format7: {-time.Hour, 0}, wire.Format8: {-time.Hour, 0, time.Hour, day}} {
+		for _, age := range []time.Duration{0, time.Minute, day, 3 * day, 9 * day, 25 * day} {
+			for _, wrong := range wrongs {
+				for _, seams := range []int{1, 2, 5} { // of which all but the last never ran
+					now := lost.Add(age)
+					state, head := survivorOf(format)
+					for range seams {
+						for _, e := range (Seam{Now: now.Add(wrong)}).entries(head, 1000, state.Timing(), nil) {
+							state.Apply(e, nil)
+							head = e.Header
+						}
+					}
+					if format == wire.Format7 && state.Timing().Skipped != wire.ClockJump {
+						t.Fatal("the seam has begun a jump that a primary of 0.7.0 would not end")
+					}
+					got := firstCount(head, state.Timing(), now)
+					if off := got.Clock - time.Duration(now.UnixNano()) - 2*wire.ClockJump; off.Abs() > time.Second || got.Skipped != 2*wire.ClockJump {
+						t.Errorf("format %d, age %v, error %v, %d seams: the clock is %v off, and has skipped %v", format, age, wrong, seams, off, got.Skipped)
+					}
+				}
+			}
+		}
+	}
+}
+
+// firstCount returns that of a lone replica which starts on a log at a time.
+func firstCount(head vsr.Header, timing broker.Timing, now time.Time) clock.Count {
+	var elapsed time.Duration
+	k := clock.New(clock.Config{
+		Replicas: 1, Wall: func() time.Time { return now.Add(elapsed - clock.Patience) }, Elapsed: func() time.Duration { return elapsed },
+		Log: func() clock.Log {
+			return clock.Log{Count: clock.CountOf(wire.Clock{Millis: head.Clock, Skipped: uint64(timing.Skipped.Milliseconds())}), Lead: timing.Lead}
+		},
+	})
+	for ; !k.Lead(true, true); k.Tick() {
+		elapsed += 10 * time.Millisecond
+	}
+	return k.Now()
 }
 
 // Between the revocation of a rotated certificate and word of the new one, a gateway's commands would be released.

@@ -256,6 +256,10 @@ const (
 	SalvagedGroups Rule = 8 // edges and replicas pass on the proof that a group has a later history
 	SharedProofs   Rule = 8 // a replica tells its peers of any proof that their disks are old
 
+	// Seams.
+
+	SeamBeginsJump Rule = 8 // a seam may make part of a jump of the clock, since every primary would make just the rest
+
 	// The archive.
 
 	ArchiveHoles Rule = 8 // an operator can give up archived entries that the store has lost, and readers are told of just those records

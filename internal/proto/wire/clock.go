@@ -17,6 +17,9 @@ const (
 	LastJump = 7_258_118_400_000
 )
 
+// BegunJump returns the part of a ClockJump that a seam has made and no primary has yet completed, given the sum of the clock's jumps.
+func BegunJump(skipped time.Duration) time.Duration { return skipped % ClockJump }
+
 // TypeClock goes from an edge to a replica.
 const TypeClock Type = 90
 

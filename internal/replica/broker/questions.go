@@ -20,6 +20,10 @@ func (b *Broker) Answer(group int, q *question.Question, a *question.Answer) (co
 	}
 	if l := b.lineage; l.Began() != 0 || l.Frozen() {
 		a.WentBack = new(time.Unix(0, int64(l.DoubtedUntil())).UTC())
+		// A seam has its survivor's date. The lost time lasts until the first primary completes the seam's jump.
+		if jumped := b.dates.LastJump().UTC(); l.Summary().Unfinished && jumped.After(*a.WentBack) {
+			a.WentBack = &jumped
+		}
 	}
 	if q.Tag != 0 {
 		a.Tag = b.tags.Has(sessions{b}, q.Key(0), q.Tag, a.WentBack != nil)

@@ -181,8 +181,10 @@ func (k *Keeper) Lead(elected, hasServed bool) bool {
 		byWalls := max(k.dateOrigin(now), walls.high) + log.Lead
 		k.known, k.origin, k.skipped = true, max(byWalls, log.Clock-now, time.Millisecond-now), log.Skipped
 		if hasServed && k.Now().Millis() < wire.LastJump {
-			k.origin, k.unlogged = k.origin+wire.ClockJump, true
-			k.skipped += wire.ClockJump
+			// Only whole jumps keep the clocks of two histories either together, or too far apart to take each other's deadlines.
+			jump := wire.ClockJump - wire.BegunJump(log.Skipped)
+			k.origin, k.unlogged = k.origin+jump, true
+			k.skipped += jump
 		}
 	}
 	k.origin = max(k.origin, log.Clock-now)

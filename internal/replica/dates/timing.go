@@ -43,6 +43,11 @@ func (c *Clock) SetSkipped(millis uint64) {
 	c.timing.skipped, c.timing.countedFrom = millis, uint64(c.entry.Clock.UnixMilli())
 }
 
+// LastJump returns the date of the clock's last jump, by the present lead. If there was none, that is no later than 1970.
+func (c *Clock) LastJump() time.Time {
+	return time.UnixMilli(int64(c.timing.countedFrom)).Add(-c.Lead())
+}
+
 // DoubtUncountedJumps keeps a deadline that a jump in format 4 may have ended from being called late.
 func (c *Clock) DoubtUncountedJumps() {
 	c.timing.countedFrom = uint64(max(0, c.entry.Clock.Add(wire.MaxDeadline+wire.MaxGrace-wire.ClockJump).UnixMilli()))

@@ -4,10 +4,10 @@ const keeperFile, dateFile, stampFile, timingFile = "internal/replica/clock/cloc
 
 var clockBugs = []bug{
 	{"clock: a lost count is taken from the wall clocks", keeperFile, "if hasServed && k.Now().Millis() < wire.LastJump {", "if false {"},
-	{"clock: a jump is told before it is committed", keeperFile, "k.origin+wire.ClockJump, true", "k.origin+wire.ClockJump, false"},
+	{"clock: a jump is told before it is committed", keeperFile, "k.origin+jump, true", "k.origin+jump, false"},
 	{"clock: a count from a frozen machine is believed", keeperFile, "disputed := k.known &&", "disputed := false &&"},
 	{"clock: a backup ignores a step that the primary has logged", dateFile, "if !changed ||", "if true || !changed ||"},
-	{"clock: expiries take the jump", keeperFile, "k.skipped += wire.ClockJump", "k.skipped += 0"},
+	{"clock: expiries take the jump", keeperFile, "k.skipped += jump", "k.skipped += 0"},
 	{"clock: a new primary waits for no count", keeperFile, "hasServed && k.waited < Patience", "false"},
 	{"clock: a count that has missed a jump is believed", keeperFile, "return c.Clock < log.Clock-broker.LeadTolerance || c.Skipped < log.Skipped", "return log.Clock < 0"},
 	{"clock: one count that has waited is believed", "internal/replica/clock/rumour.go", "	age := ", "	if r.first == 0 {\n		return true\n	}\n	age := "},

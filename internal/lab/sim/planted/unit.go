@@ -4,7 +4,9 @@ package main
 var unitBugs = map[bug][]string{
 	{"move: data from an earlier stay keeps its uncommitted end", "internal/replica/moving/follower.go", "if err == nil && f.Leftover {", "if false {"}: unitTest(
 		"lab/sim", "TestMovesBackOntoOldData"),
-	{"history: a seam has the operator's date", "internal/ops/salvage/gap.go", "if head.Clock == 0 {", "if true {"}: unitTest(
+	{"history: a seam has the operator's date", "internal/ops/salvage/gap.go", "if !wire.Format(head.Format).Has(rule.SeamBeginsJump) {", "if true {"}: unitTest(
+		"lab/sim", "TestTheClockOfASalvagesMachine"),
+	{"history: a successor's clock is ahead by its survivor's age", keeperFile, " - wire.BegunJump(log.Skipped)", ""}: unitTest(
 		"lab/sim", "TestTheClockOfASalvagesMachine"),
 	{"history: a successor's first start skips its survivor's age again", "internal/ops/salvage/gap.go", "if by <= broker.LeadTolerance {", "if true {"}: unitTest(
 		"lab/sim", "TestTheClockOfASalvagesMachine"),
