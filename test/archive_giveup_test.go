@@ -13,7 +13,10 @@ import (
 	"syscall"
 	"testing"
 
+	"corvale.example/harrowgate/internal/archive/volume"
+	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 type lostSpan struct{ After, Through wire.Commit }
@@ -59,6 +62,14 @@ func (a *archiving) emptyCaches() {
 		a.must(r.Kill(), r.Start())
 		a.command(argv("status --wait --timeout 50s"))
 	}
+}
+
+// changeByteOf damages a block in the archive's store.
+func (a *archiving) changeByteOf(block volume.Row) {
+	object, err := os.ReadFile(filepath.Join(a.to, block.Name))
+	a.must(err)
+	object[block.Offset+block.Length/2] ^= 1
+	a.must(os.WriteFile(filepath.Join(a.to, block.Name), object, 0o600))
 }
 
 func TestEveryReaderGetsPastJustTheRecordsOfAnObjectThatIsGivenUp(t *testing.T) {
@@ -141,11 +152,7 @@ func TestASinkOfTwoGroupsLosesOnlyTheBlockWithAChangedByte(t *testing.T) {
 	a.resize("split 0") // so both groups read the object
 	a.write(archiveMeters)
 	a.must(a.endBackup(syscall.SIGTERM))
-	block := a.blockOf(commits[copied+oldReading])
-	object, err := os.ReadFile(filepath.Join(a.to, block.Name))
-	a.must(err)
-	object[block.Offset+block.Length/2] ^= 1
-	a.must(os.WriteFile(filepath.Join(a.to, block.Name), object, 0o600))
+	a.changeByteOf(a.blockOf(commits[copied+oldReading]))
 	a.emptyCaches()
 
 	office.commandFails(sink, "archive give-up")
@@ -164,6 +171,7 @@ func TestNothingIsGivenUpThatAReplicaOrAnotherBackupHas(t *testing.T) {
 	endSecond := a.background("backup", "--follow", "--to", second)
 	a.outgrowDisks()
 	a.awaitBackup(second)
+	a.awaitBackup(a.to)
 	commits := a.commitsOfReadings()
 	lost, _ := a.hidePiece(commits[oldReading])
 	a.eventually("it names the second backup", func() error {
@@ -176,8 +184,37 @@ func TestNothingIsGivenUpThatAReplicaOrAnotherBackupHas(t *testing.T) {
 
 	// The operator takes the archive for gone, and the second backup has lost an object too.
 	a.must(endSecond(syscall.SIGTERM), a.endBackup(syscall.SIGTERM))
-	hidePiecesOf(a.cluster, second, a.blockOf(commits[3*oldReading/2]).First)
-	a.commandFails([]string{"archive", "give-up", "--force", "--from", second, "--gone", a.to, "--timeout", "50s"}, "can read entry")
+	entryOf := func(reading int) vsr.Op { return a.blockOf(commits[reading]).First }
+	expectRefusal := func(thenPutBack ...func()) {
+		t.Helper()
+		a.commandFails([]string{"archive", "give-up", "--force", "--from", second, "--gone", a.to, "--timeout", "50s"}, "can read entry")
+		for _, putBack := range thenPutBack {
+			putBack()
+		}
+	}
+	name, _ := hidePiecesOf(a.cluster, second, entryOf(3*oldReading/2))
+	later, _ := catalog.ParsePiece(name)
+	expectRefusal()
+
+	// An earlier span is lost in both stores.
+	name, inSecond := hidePiecesOf(a.cluster, second, entryOf(oldReading/2))
+	earlier, _ := catalog.ParsePiece(name)
+	_, inFirst := hidePiecesBetween(a.cluster, a.to, earlier.First, earlier.Last)
+	expectRefusal(inFirst, inSecond)
+
+	// Only the ends of the spans are, which also end with each volume. An object has at most 18 readings.
+	name, inSecond = hidePiecesBetween(a.cluster, second, entryOf(oldReading+20), later.Last)
+	start, _ := catalog.ParsePiece(name)
+	list, _, err := a.Admin.Volumes(a.ctx())
+	a.must(err)
+	for _, v := range list.Proved() {
+		if start.First <= v.Last && v.Last < later.Last && a.blockOf(v.Commit).Name != a.blockOf(commits[oldReading]).Name {
+			a.changeByteOf(a.blockOf(v.Commit))
+		}
+	}
+	hidePiecesOf(a.cluster, a.to, later.Last)
+	expectRefusal(inSecond)
+
 	a.must(os.RemoveAll(a.to))
 	spans := a.giveUp(second, "--gone", a.to)
 	left := a.outside(spans, commits)

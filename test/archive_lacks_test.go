@@ -53,12 +53,17 @@ func (a *archiving) blockOf(commit wire.Commit) volume.Row {
 
 // hidePiecesOf is hidePiece for the objects of any store that have one entry.
 func hidePiecesOf(c *cluster, store string, lost vsr.Op) (name string, putBack func()) {
+	return hidePiecesBetween(c, store, lost, lost)
+}
+
+// hidePiecesBetween is for those that have any of some entries.
+func hidePiecesBetween(c *cluster, store string, first, last vsr.Op) (name string, putBack func()) {
 	files, err := filepath.Glob(filepath.Join(store, "*/*/*/*"))
 	c.must(err)
 	hidden, names := c.t.TempDir(), []string{}
 	for _, file := range files {
 		name, _ := filepath.Rel(store, file)
-		if p, _ := catalog.ParsePiece(name); (p.Prefix == catalog.LogPrefix || p.Prefix == catalog.CopyPrefix) && p.First <= lost && lost <= p.Last {
+		if p, _ := catalog.ParsePiece(name); (p.Prefix == catalog.LogPrefix || p.Prefix == catalog.CopyPrefix) && p.First <= last && first <= p.Last {
 			c.must(os.Rename(file, filepath.Join(hidden, filepath.Base(name))))
 			names = append(names, name)
 		}

@@ -11,16 +11,22 @@ import (
 )
 
 const (
-	pathGiveUp   = "/v1/backup/give-up"
-	pathTryEntry = "/v1/backup/try-entry"
+	pathGiveUp     = "/v1/backup/give-up"
+	pathTryEntries = "/v1/backup/try-entries"
 )
 
 // A GiveUpBackend is a [BackupBackend] whose group can give up archived entries.
 type GiveUpBackend interface {
 	// GiveUp returns ErrNotPrimary on any replica but the primary. It takes an encoded archived.GiveUp.
 	GiveUp(ctx context.Context, encoded []byte) error
-	// TryEntry reads an archived entry from its store, as a reader would. It reports whether an object for that is missing or damaged.
-	TryEntry(ctx context.Context, op vsr.Op) (lost bool, _ error)
+	// TryEntries reads the first few of some archived entries from their store, as a reader would.
+	TryEntries(ctx context.Context, first, last vsr.Op) (Tried, error)
+}
+
+// Tried says how far a replica has found the objects of some entries missing or damaged.
+type Tried struct {
+	Next     vsr.Op `json:"next"`     // the first entry beyond those
+	Readable bool   `json:"readable"` // it has read that one
 }
 
 func (s *server) routeGiveUps(mux *http.ServeMux) {
@@ -31,24 +37,35 @@ func (s *server) routeGiveUps(mux *http.ServeMux) {
 	mux.Handle("POST "+pathGiveUp, handle(s, func(ctx context.Context, c call[[]byte]) (struct{}, error) {
 		return struct{}{}, backend.GiveUp(ctx, c.body)
 	}))
-	mux.Handle("POST "+pathTryEntry, handle(s, func(ctx context.Context, c call[vsr.Op]) (bool, error) { return backend.TryEntry(ctx, c.body) }))
+	mux.Handle("POST "+pathTryEntries, handle(s, func(ctx context.Context, c call[[2]vsr.Op]) (Tried, error) {
+		return backend.TryEntries(ctx, c.body[0], c.body[1])
+	}))
 }
 
-// ConfirmLost fails if any replica can read an archived entry. Unless its store is gone, most must also find it missing or damaged.
-func (c *Client) ConfirmLost(ctx context.Context, op vsr.Op, storeIsGone bool) error {
-	var failures []error
-	answers := askAll[bool](ctx, c.replicas, workTimeout, pathTryEntry, op)
-	for index, a := range answers {
-		if a.Err != nil {
-			failures = append(failures, fmt.Errorf("replica %d: %w", index, a.Err))
-		} else if !a.Value {
-			return fmt.Errorf("replica %d can read entry %d, so it does not see the store as this machine does", index, op)
+// ConfirmLost fails if any replica can read any of some archived entries. Unless their store is gone, most must also find
+// them missing or damaged. If it is, reached says whether it answered some replica to the end.
+func (c *Client) ConfirmLost(ctx context.Context, first, last vsr.Op, storeIsGone bool) (reached bool, _ error) {
+	for first <= last {
+		var failures []error
+		answers, next := askAll[Tried](ctx, c.replicas, workTimeout, pathTryEntries, [2]vsr.Op{first, last}), last+1
+		for index, a := range answers {
+			switch {
+			case a.Err != nil:
+				failures = append(failures, fmt.Errorf("replica %d: %w", index, a.Err))
+			case a.Value.Readable:
+				return true, fmt.Errorf("replica %d can read entry %d, so it does not see the store as this machine does", index, a.Value.Next)
+			default:
+				next = min(next, a.Value.Next)
+			}
 		}
+		if !storeIsGone && len(failures) > len(answers)/2 {
+			return false, fmt.Errorf("most replicas have not confirmed the loss:\n%w", errors.Join(failures...))
+		} else if len(failures) == len(answers) {
+			return false, ctx.Err()
+		}
+		first = max(next, first+1)
 	}
-	if !storeIsGone && len(failures) > len(answers)/2 {
-		return fmt.Errorf("most replicas have not confirmed the loss:\n%w", errors.Join(failures...))
-	}
-	return nil
+	return true, nil
 }
 
 // GiveUp commits one. It may be repeated.

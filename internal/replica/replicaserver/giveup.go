@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"corvale.example/harrowgate/internal/archive/blocks"
 	"corvale.example/harrowgate/internal/archive/volume"
 	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/ops/admin"
@@ -15,18 +16,45 @@ import (
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
-func (b backend) TryEntry(ctx context.Context, op vsr.Op) (lost bool, _ error) {
+// mostTries bounds the blocks that one TryEntries asks for, so that it answers in time.
+const mostTries = 8
+
+func (b backend) TryEntries(ctx context.Context, first, last vsr.Op) (admin.Tried, error) {
 	var volumes []archived.Volume
 	b.enter(func() { volumes = b.node.Archive().Proved() })
-	at := archived.Search(volumes, op)
-	if at == len(volumes) || volumes[at].First > op {
-		return false, fmt.Errorf("%w: it does not have entry %d in the archive", admin.ErrNotFound, op)
+	at := archived.Search(volumes, first)
+	if at == len(volumes) || volumes[at].First > first {
+		return admin.Tried{}, fmt.Errorf("%w: it does not have entry %d in the archive", admin.ErrNotFound, first)
 	}
-	_, err := volume.ReadFrom((&stores{life: ctx}).direct(volumes[at].Store), &volumes[at].Label, op, 1)
-	if volume.IsDamage(err) || errors.Is(err, bucket.ErrDenied) { // the operator's own keys have shown which
-		return true, nil
+	isLost := func(err error) bool {
+		return volume.IsDamage(err) || errors.Is(err, bucket.ErrDenied) // the operator's own keys have shown which
 	}
-	return false, operatorError(err)
+	r, err := volume.Open((&stores{life: ctx}).direct(volumes[at].Store), &volumes[at].Label)
+	var rows []volume.Row
+	if err == nil {
+		rows, err = r.RowsFrom(first)
+	}
+	if isLost(err) { // nothing says where the next block begins, but the last may be on a sound page
+		return admin.Tried{Next: max(first+1, min(last, volumes[at].Last))}, nil
+	} else if err != nil {
+		return admin.Tried{}, operatorError(err)
+	}
+	tries, missing := 0, ""
+	for _, row := range rows {
+		if first > last || tries == mostTries {
+			break
+		}
+		if row.Name != missing {
+			tries++
+			if _, err = r.Entries(row); !isLost(err) {
+				return admin.Tried{Next: first, Readable: err == nil}, operatorError(err)
+			} else if !errors.Is(err, blocks.ErrDamaged) {
+				missing = row.Name
+			}
+		}
+		first = row.Last + 1
+	}
+	return admin.Tried{Next: first}, nil
 }
 
 func (b backend) GiveUp(ctx context.Context, encoded []byte) error {
