@@ -47,7 +47,7 @@ func TestAfterARestoreAGatewaysDeliveriesBeginAgainUnderNewIDs(t *testing.T) {
 		for _, finishing := range []bool{false, true} {
 			found := atQoS2("own/#")
 			found.Revision, found.Drawn, found.Outgoing = 1, 500, []wire.MQTTOutgoing{{ID: 12, Commit: 11, Received: received}}
-			found.Doubt()
+			found.Doubt(0)
 			found.Doubted, found.Publishes, found.Finishing = true, true, finishing
 			r := resumedRig(t, true, found, 10)
 			r.deliverTo(1, wire.Delivery{}, record(11, "own/close"))
@@ -86,7 +86,7 @@ func TestARestoreGivesADeliveryANewIDOnlyOnce(t *testing.T) {
 			session = r.kept
 			return r, r.got[0]
 		}
-		session.Doubt()
+		session.Doubt(0)
 		_, first := connect()
 		r, second := connect()
 		r.send(r.Ack(nil, mqtt.PubRec, second.ID))
@@ -94,7 +94,7 @@ func TestARestoreGivesADeliveryANewIDOnlyOnce(t *testing.T) {
 		if _, third := connect(); first.ID == 12 || second.ID != first.ID || third.ID != first.ID || third.Type != mqtt.PubRel {
 			t.Errorf("%s: the connections get ids %d, %d and %d, the last in a %v", name, first.ID, second.ID, third.ID, third.Type)
 		}
-		session.Doubt()
+		session.Doubt(0)
 		if _, again := connect(); again.ID == first.ID || again.Type != mqtt.Publish {
 			t.Errorf("%s: after another restore, the client gets a %v with id %d", name, again.Type, again.ID)
 		}

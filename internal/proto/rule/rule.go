@@ -260,6 +260,10 @@ const (
 
 	SeamBeginsJump Rule = 8 // a seam may make part of a jump of the clock, since every primary would make just the rest
 
+	// MQTT.
+
+	MQTTIDsByHistory Rule = 8 // how many packet ids a session skips at a restore depends on the new history
+
 	// The archive.
 
 	ArchiveHoles Rule = 8 // an operator can give up archived entries that the store has lost, and readers are told of just those records

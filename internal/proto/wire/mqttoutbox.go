@@ -91,11 +91,12 @@ func (m *MQTTOutbox) End() { *m = MQTTOutbox{Drawn: m.Drawn, Habits: m.Habits} }
 const lostDraws = 1 << 14
 
 // Doubt gives up the packet ids that may have been used in a history that is lost. It changes no slice.
-func (m *MQTTOutbox) Doubt() {
+// The count skips up to as many again by a number that varies with the new history, since another may have gone on from the same copy.
+func (m *MQTTOutbox) Doubt(spread uint64) {
 	if m.Drawn == 0 {
 		return
 	}
-	m.Drawn, m.Spare, m.Repeated, m.Outgoing = m.Drawn+lostDraws, nil, true, slices.Clone(m.Outgoing)
+	m.Drawn, m.Spare, m.Repeated, m.Outgoing = m.Drawn+lostDraws+spread%lostDraws, nil, true, slices.Clone(m.Outgoing)
 	for i := range m.Outgoing {
 		m.Outgoing[i].Repeated = true
 	}

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/lineage"
 )
@@ -77,6 +79,6 @@ func (b *Broker) beginHistory(id, parent [16]byte, shared wire.Commit) {
 	})
 	b.fates.Salvage(shared)
 	b.table.Disown(b.entry.At)
-	b.mqtt.Disown(b.entry.Format, b.entry.At)
+	b.mqtt.Disown(b.entry.Format, b.entry.At, xxh3.Hash(id[:]))
 	_ = b.lineups.CallOff(b.lineups.Given) // it fails if none is planned
 }

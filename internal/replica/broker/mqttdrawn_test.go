@@ -27,3 +27,25 @@ func TestACredentialsCountOfPacketIDsOutlastsItsMQTTSessions(t *testing.T) {
 		t.Errorf("after a salvage the count is %d, which the lost history may have passed", e.Drawn)
 	}
 }
+
+func TestAfterFormat7HistoriesOfOneCopyDrawDifferentPacketIDs(t *testing.T) {
+	const before, histories = 500, 8
+	for format, want := range map[wire.Format]int{wire.Format7: 1, wire.Format8: histories} {
+		counts := map[uint64]bool{}
+		for history := range byte(histories) {
+			p := mqttPrimary(4)
+			p.head.Format = uint8(format)
+			e := p.dial(t, "billing", persistent).log(wire.Registered)
+			e.run(e.next(wire.MQTTCommand{Sends: true, MQTTOutbox: wire.MQTTOutbox{Revision: 1, Drawn: before}}), wire.OK, 0)
+			p.head.Last += 1000
+			p.commitEntry(AppendBeginHistory(nil, [16]byte{2, history}, [16]byte{1}, p.entry.Commit))
+			drawn := p.dial(t, "billing", persistent).log(wire.Registered).Drawn
+			if counts[drawn] = true; drawn < before+1<<14 || drawn >= before+1<<15 {
+				t.Errorf("in format %d the count goes from %d to %d", format, before, drawn)
+			}
+		}
+		if len(counts) != want {
+			t.Errorf("in format %d the histories go on from %v, want %d counts", format, counts, want)
+		}
+	}
+}

@@ -7,11 +7,15 @@ import (
 )
 
 // Disown forgets every connection and packet id, for a cluster that has lost the end of its log. An id that was
-// released in the lost part would otherwise swallow the next message that is like it. at is the running command's number.
+// released in the lost part would otherwise swallow the next message that is like it. at is the running command's number,
+// and history is a hash of the new history's id, or 0.
 //
 // From format 4 on a session that has positions stays, since nothing else would ever delete them. From format 5
 // on so does every persistent one: its tags name records that the log still has, and its client may have subscribed since.
-func (t *Table) Disown(format wire.Format, at wire.Commit) {
+func (t *Table) Disown(format wire.Format, at wire.Commit, history uint64) {
+	if !format.Has(rule.MQTTIDsByHistory) {
+		history = 0
+	}
 	t.Presence = presence.Table{} // a client may have said goodbye in the lost part
 	if t.table.Len() == 0 {
 		return
@@ -30,7 +34,7 @@ func (t *Table) Disown(format wire.Format, at wire.Commit) {
 		s.nonce, s.connection, s.ousted, s.Held, s.Doubted = wire.Nonce{}, t.horizon, oustedConnection{}, nil, true
 		s.term.left = s.term.left || s.shares() // nothing watches its connection any more, and the other members need its shares
 		s.Finishing, s.Reopening = s.Publishes, false
-		s.Doubt()
+		s.Doubt(history)
 		s.ended = s.ended || s.Drawn != 0 && !s.persistent && !s.pinned() // it stays only for that count
 		t.restore(&keys[i], &s)
 	}

@@ -10,6 +10,8 @@ var unitBugs = map[bug][]string{
 		"lab/sim", "TestTheClockOfASalvagesMachine"),
 	{"history: a successor's first start skips its survivor's age again", "internal/ops/salvage/gap.go", "if by <= broker.LeadTolerance {", "if true {"}: unitTest(
 		"lab/sim", "TestTheClockOfASalvagesMachine"),
+	{"history: two restores of one copy draw the same packet ids", "internal/proto/wire/mqttoutbox.go", "+spread%lostDraws", ""}: unitTest(
+		"replica/broker", "TestAfterFormat7HistoriesOfOneCopy"),
 	{"size limit: the smallest interests go first", "internal/replica/topiclog/givenup.go", "cmp.Compare(size[b], size[a])", "cmp.Compare(size[a], size[b])"}: unitTest(
 		"replica", "TestTheLargestInterestsAreGivenUp"),
 	{"size limit: a checkpoint forgets which interests are given up", "internal/replica/topiclog/givenup.go", "st.release.givenUp = g", "_ = g"}: unitTest(
