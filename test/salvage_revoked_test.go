@@ -7,7 +7,10 @@ import (
 	"testing"
 
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/blocklist"
 )
 
@@ -50,4 +53,30 @@ func TestARestoreGoesOnWithoutDamagedRevocationsOnlyIfItIsTold(t *testing.T) {
 	restore := fmt.Sprint("restore --from ", to, " --out ", filepath.Join(t.TempDir(), "next"))
 	c.commandFails(argv(restore), damaged, "--without-damaged-revocations")
 	c.command(argv(restore+" --without-damaged-revocations"), damaged, "NOT in force")
+}
+
+func TestASalvageLeavesOutNoRevocationOfALostSuccessor(t *testing.T) {
+	t.Parallel()
+	for name, recorded := range map[string]bool{"recorded": true, "unknown": false} {
+		t.Run(name, func(t *testing.T) {
+			c, successor := startCalm(t, oneSmallGroup), config.ID{1}
+			thief := c.issue("thief", pki.RoleGateway)
+			c.agree()
+			c.must(c.EachReplica((*local.Replica).Kill), local.Each(c.Edges, (*local.Node).Kill))
+			c.dropBlocklists(c.Replicas...)
+			list, _, err := blocklist.Open(config.Folder{Dir: c.Config.ReplicaDir(0), Cluster: successor})
+			c.must(err)
+			list.Add([]wire.Revocation{{Key: wire.KeyOf(thief.Name), IssuedBefore: thief.Issued + 1}})
+			c.must(list.Save())
+			if file := filepath.Join(c.Config.ReplicaDir(0), blocklist.FileName); recorded {
+				c.must(registry.Of(c.Config).RecordSalvage(registry.Salvage{First: 1 << 20, Folder: filepath.Join(t.TempDir(), "lost"), Successor: &successor, Cluster: &successor}))
+				c.goBack(0)
+			} else {
+				c.commandFails(argv("salvage 0 --replace-parent --out "+filepath.Join(t.TempDir(), "next")), "--revoked "+file)
+				c.goBack(0, "--revoked", file)
+			}
+			c.ready()
+			c.must(c.writesThoughRevoked(thief))
+		})
+	}
 }

@@ -135,7 +135,7 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 
 func addRevocationsFlags(cmd *cobra.Command) *salvage.Replacement {
 	r := new(salvage.Replacement)
-	cmd.Flags().StringVar(&r.File, "revoked", "", "the newest sound revoked.bin of any replica or edge, as a `file`, if another is damaged")
+	cmd.Flags().StringVar(&r.File, "revoked", "", "the newest sound revoked.bin of any replica or edge, as a `file`, if another is damaged or this one names an unknown cluster")
 	cmd.Flags().BoolVar(&r.None, "without-damaged-revocations", false, "go on although a revoked.bin is damaged and no sound one is left; a revoked credential may then work again")
 	return r
 }

@@ -2,6 +2,7 @@ package salvage
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,8 +16,9 @@ import (
 
 // A Replacement is the operator's answer to a damaged blocklist, which may have had the only copy of a revocation.
 // Nothing shows which ones it had, so only the operator can say that another file is as new.
+// It also answers for a file that names an unknown cluster.
 type Replacement struct {
-	File string // a sound blocklist of any replica or edge
+	File string // a sound blocklist of any replica or edge, whichever cluster it names
 	None bool   // none is left
 }
 
@@ -26,21 +28,35 @@ type blocklists struct {
 	lost    []Unreadable // damage that no Replacement.File makes up for
 }
 
-// readBlocklists reads the files in the replicas' folders, but not those that another cluster has left there.
-// It fails at damage, unless the operator has answered that.
+// readBlocklists reads the files in the replicas' folders. It fails at damage, and at revocations that only
+// an unknown cluster's file has, unless the operator has answered that. Such a file may be a lost successor's or a leftover.
 func readBlocklists(in replicaFolders, given Replacement) (b blocklists, _ error) {
+	foreign := map[string]*blocklist.List{}
 	for _, dir := range in.dirs {
 		list, unreadable, err := rescueBlocklist(os.DirFS(dir), dir)
 		if err != nil {
 			return b, err
 		}
-		if in.own(dir, list) {
-			b.revoked, b.lost = append(b.revoked, list.All()...), append(b.lost, unreadable...)
+		if b.lost = append(b.lost, unreadable...); in.own(dir, list) {
+			b.revoked = append(b.revoked, list.All()...)
+		} else {
+			foreign[filepath.Join(dir, blocklist.FileName)] = list
 		}
 	}
 	if given.File != "" {
-		sound, err := in.readSoundBlocklist(given.File)
-		return blocklists{revoked: append(b.revoked, sound...)}, err
+		sound, err := readSoundBlocklist(given.File)
+		if err != nil {
+			return b, err
+		}
+		b = blocklists{revoked: append(b.revoked, sound...)}
+	}
+	var taken blocklist.List
+	taken.Add(b.revoked)
+	for _, file := range slices.Sorted(maps.Keys(foreign)) {
+		if news := taken.Add(foreign[file].All()); len(news) > 0 {
+			return b, fmt.Errorf("nothing was made, since %s has revocations that may be another cluster's; if it is from this cluster, or from one "+
+				"that served in its place, such as a promoted standby, add --revoked %[1]s; if it is a test's or a rehearsal's, move it away", file)
+		}
 	}
 	if len(b.lost) > 0 && !given.None {
 		return b, fmt.Errorf("nothing was made, since %s is damaged, and a credential that only it had revoked would work again; "+
@@ -67,7 +83,7 @@ func (in replicaFolders) own(dir string, list *blocklist.List) bool {
 	})
 }
 
-func (in replicaFolders) readSoundBlocklist(file string) ([]wire.Revocation, error) {
+func readSoundBlocklist(file string) ([]wire.Revocation, error) {
 	data, err := os.ReadFile(file)
 	if err != nil {
 		return nil, err
@@ -79,9 +95,6 @@ func (in replicaFolders) readSoundBlocklist(file string) ([]wire.Revocation, err
 	revoked := list.All()
 	if len(revoked) == 0 || list.DamagedBytes(len(data)) > 0 {
 		return nil, fmt.Errorf("%s is damaged or empty, or is not a %s", file, blocklist.FileName)
-	}
-	if list.Cluster() != (config.ID{}) && !in.own(filepath.Dir(file), list) {
-		return nil, fmt.Errorf("%s is of cluster %v, and this is cluster %v", file, list.Cluster(), in.clusters[0])
 	}
 	return revoked, nil
 }
@@ -97,6 +110,11 @@ func (s source) replicaFolders() (in replicaFolders) {
 			if dir := c.ReplicaDir(other); !slices.Contains(in.dirs, dir) {
 				in.dirs = append(in.dirs, dir)
 			}
+		}
+	}
+	for _, made := range s.kin.salvages {
+		if made.Successor != nil { // its folder may be lost
+			in.clusters = append(in.clusters, *made.Successor)
 		}
 	}
 	return in
