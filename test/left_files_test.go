@@ -146,3 +146,36 @@ func (c *cluster) leaveAnothersFiles(dir string, unnamed bool, revoked ...string
 		c.must(os.Chtimes(file, before, before), os.Chtimes(retired, before, before))
 	}
 }
+
+func TestStartNamesAWayOutForDisksThatWereCarriedToMovingReplicas(t *testing.T) {
+	m := startRemoval(t, smallCluster)
+	m.publish(m.client("meter", 1), "t", "one")
+	for i := range m.Replicas {
+		m.operator.command(argv(fmt.Sprint("move ", i, " --host 127.0.0.", 2+i)))
+	}
+	m.must(m.EachReplica((*local.Replica).Kill))
+	carried := map[*local.Replica]string{}
+	for _, r := range m.Replicas {
+		carried[r] = t.TempDir()
+		m.must(os.Rename(filepath.Join(r.Dir, config.DataFolder), filepath.Join(carried[r], config.DataFolder)))
+		m.copyOver(r, carried[r])
+		m.startArrival(r, carried[r])
+	}
+	confirm := func() error {
+		_, err := m.operator.tryCommand("start", "--disks-are-current")
+		return err
+	}
+	m.eventually("the refusal names the way out", func() error { return mentions(fmt.Sprint(confirm()), listOf("harrowgate replace 0")) })
+
+	for i, r := range m.Replicas {
+		_, _ = m.arrivals[r].Process.Kill(), m.arrivals[r].Wait()
+		m.operator.command(argv(fmt.Sprint("replace ", i)))
+		m.copyOver(r, carried[r])
+		r.Command = m.arrivals[r].Args
+	}
+	m.must(m.EachReplica((*local.Replica).Start))
+	m.eventually("the disks are confirmed", confirm)
+	clear(m.arrivals)
+	m.settle()
+	m.expectRecords("t", "one")
+}
