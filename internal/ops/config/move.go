@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -38,10 +39,19 @@ func (r ReplicaAddresses) After(move Residence) ReplicaAddresses {
 	if move.Since == 0 || checkDial("address", []string{move.Peer, move.Link, move.Admin}) != nil {
 		return r
 	}
+	if host, port, err := net.SplitHostPort(r.Metrics); err == nil && port == usualMetricsPort(r.Peer) {
+		r.Metrics = net.JoinHostPort(host, usualMetricsPort(move.Peer)) // another replica on the new host may have the old port
+	}
 	if _, port, err := net.SplitHostPort(r.Metrics); err == nil && net.ParseIP(Host(move.Peer)).IsLoopback() {
 		r.Metrics = net.JoinHostPort(Host(move.Peer), port) // as in addressesOn
 	}
 	return ReplicaAddresses{move.Peer, move.Link, move.Admin, r.Metrics}
+}
+
+// usualMetricsPort returns the one that goes with a replica's validated peer address, unless its operator has chosen another.
+func usualMetricsPort(peer string) string {
+	port, _ := strconv.Atoi(portOf(peer))
+	return portOf(replicaAt("", port, 0).Metrics)
 }
 
 // WithMoves returns c with the moves of a group's replicas that were made from other copies of the folder. They are as Book.Moves gives them.
