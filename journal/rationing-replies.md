@@ -47,3 +47,8 @@ These are single runs of `bench/overload`'s first version, on eleven cores of a 
 
 `speedsim` now gives the streams' segments room in the same interface as the replies. A lost segment holds up its stream for two round trips, and a second loss for 200 ms, doubling. With no ration it collapses as the real processes do, which its earlier model of assumed stalls did not.
 Its streams are harsher than Linux's, which go on sending behind a lost segment.
+
+## On separate machines
+
+**The question,** written before the machines were started: does the ration keep the rate where real interfaces are the limit? One machine cannot say, since its rig limits only one direction, at a fixed rate, and costs no processor time.
+The smallest cluster that may answer it has three machines, each with a replica and an edge, one for the audit, and enough others to offer about twice what those three carry. 0.7.0 and the new code run in turn: rising steps, and then a failover near the limit.
