@@ -48,8 +48,10 @@ func (cs *commands) queueTime(now time.Duration, co *cohort) (wait time.Duration
 	if co.priority || now-cs.queue.movedAt > stalledAfter {
 		return 0
 	}
-	if cred := co.flows.first(); cred != nil {
-		wait = now - cred.flow.first.arrived
+	for _, cred := range [...]*credential{co.flows.first(), co.passedOver.first()} {
+		if cred != nil {
+			wait = max(wait, now-cred.flow.first.arrived)
+		}
 	}
 	return min(wait, now-cs.queue.movingSince, cs.uplink.Takes(cs.queue.bytes))
 }
