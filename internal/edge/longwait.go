@@ -48,10 +48,8 @@ func (cs *commands) queueTime(now time.Duration, co *cohort) (wait time.Duration
 	if co.priority || now-cs.queue.movedAt > stalledAfter {
 		return 0
 	}
-	for _, cred := range [...]*credential{co.flows.first(), co.passedOver.first()} {
-		if cred != nil {
-			wait = max(wait, now-cred.flow.first.arrived)
-		}
+	if cred := co.flows.first(); cred != nil {
+		wait = now - cred.flow.first.arrived
 	}
 	return min(wait, now-cs.queue.movingSince, cs.uplink.Takes(cs.queue.bytes))
 }

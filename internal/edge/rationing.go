@@ -15,7 +15,6 @@ const windowTime = 500 * time.Millisecond
 type rationing struct {
 	ration *ration.Ration // nil without a door for datagrams
 	all    ration.Claimants
-	held   heldRate
 }
 
 // Claimants returns those of this Core's cohorts.
@@ -23,8 +22,7 @@ func (c *Core) Claimants() ration.Claimants { return c.commands.queue.cohorts.cl
 
 // SetRation is due with each tick of the door, which gives the sum of all its Cores' Claimants.
 func (c *Core) SetRation(now time.Duration, r *ration.Ration, all ration.Claimants) {
-	c.rationing.ration, c.rationing.all = r, all
-	if c.reviewThrift(now); r.Short() {
+	if c.rationing = (rationing{r, all}); r.Short() {
 		c.Uplink.ShortOfPackets(now)
 	}
 }
@@ -67,7 +65,6 @@ func (conn *Conn) CountReplies(more int) {
 	if co := conn.credential.flow.cohort; co != nil {
 		share = &co.share
 	}
-	conn.Core().rationing.held.count += more
 	conn.Core().rationing.ration.Spend(share, more)
 }
 
@@ -75,5 +72,5 @@ func (conn *Conn) CountReplies(more int) {
 // That is so after a pause, when the gateway is slower to repeat it.
 func (conn *Conn) CanAwaitAnswer() bool {
 	cred := conn.credential
-	return conn.Core().commands.queue.thrifty && conn.identity.Speaks >= wire.Format5 && cred.flow.habit.bytes <= float32(cred.pendingBytes)
+	return conn.Core().rationing.ration.Thrifty() && conn.identity.Speaks >= wire.Format5 && cred.flow.habit.bytes <= float32(cred.pendingBytes)
 }
