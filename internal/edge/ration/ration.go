@@ -13,10 +13,6 @@ import (
 	"time"
 )
 
-// WaitCost is how many replies one counts as that only tells a gateway to wait. An interface delays the streams well before it
-// loses packets, and that slows the cluster. So only answers may fill it, and it is mostly idle while the cluster is the limit.
-const WaitCost = 3
-
 const (
 	// The replies of mostSaved can be saved up for a burst of requests, whose answers then wait their turn.
 	mostSaved = 250 * time.Millisecond
