@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -142,8 +143,16 @@ func (p *ports) claim(addr string) error {
 	return nil
 }
 
+// tryPidfds has package os find out whether it can use pidfds. It does that once, with a child that it forks without syscall.ForkLock.
+var tryPidfds = sync.OnceFunc(func() {
+	if self, err := os.FindProcess(os.Getpid()); err == nil {
+		_ = self.Release()
+	}
+})
+
 // probe fails if anything listens at addr.
 func probe(addr string) error {
+	tryPidfds()
 	// A child that was forked meanwhile would hold the port until its exec, and keep the node from it.
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
