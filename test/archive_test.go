@@ -125,6 +125,7 @@ func TestEveryReaderGetsRecordsThatOnlyAnEncryptedArchiveHas(t *testing.T) {
 	if since := a.command(argv("consume meters/ --timeout 50s --since " + a.halfway.Format(time.RFC3339Nano))); !strings.Contains(since, "\n"+a.readings[later+archiveMeters]+" ") || strings.HasPrefix(since, a.readings[0]+" ") {
 		t.Errorf("a reader from a time begins with %.20q", since)
 	}
+	a.awaitBackup(a.to, "--key", key)
 	expectReadings(t, "a replay of the backup", a.command([]string{"consume", "meters/", "--from", a.to, "--key", key}), a.readings)
 
 	credential, err := client.ParseCredential(valve.PEM())
