@@ -4,6 +4,8 @@ import (
 	"context"
 	"io"
 	"net"
+	"net/netip"
+	"slices"
 	"testing"
 	"time"
 )
@@ -21,7 +23,7 @@ func TestAThinnedPortIgnoresDialsAndKeepsItsConnections(t *testing.T) {
 		defer cancel()
 		return new(net.Dialer).DialContext(ctx, "tcp", l.Addr().String())
 	}
-	must(answerShare(l, 0.5)) // the connection inherits this filter
+	must(answerShare(l, 0.5, nil)) // the connection inherits this filter
 	var client net.Conn
 	for tries := 0; client == nil && tries < 100; tries++ {
 		client, _ = dial(500 * time.Millisecond)
@@ -31,7 +33,8 @@ func TestAThinnedPortIgnoresDialsAndKeepsItsConnections(t *testing.T) {
 	}
 	defer func() { _ = client.Close() }()
 
-	must(answerShare(l, 0))
+	others := slices.Repeat([]netip.Addr{netip.MustParseAddr("127.0.0.2")}, maxFavoured-1)
+	must(answerShare(l, 0, others))
 	if c, err := dial(200 * time.Millisecond); err == nil {
 		t.Error("a dial was answered", c.Close())
 	}
@@ -48,8 +51,10 @@ func TestAThinnedPortIgnoresDialsAndKeepsItsConnections(t *testing.T) {
 		_, err = io.ReadFull(server, make([]byte, 1))
 		must(err)
 	}
-	must(answerShare(l, 1))
-	c, err := dial(time.Minute)
-	must(err)
-	must(c.Close())
+	for share, favoured := range map[float64][]netip.Addr{1: nil, 0: slices.Insert(others, 0, netip.MustParseAddr("127.0.0.1"))} {
+		must(answerShare(l, share, favoured))
+		c, err := dial(time.Minute)
+		must(err)
+		must(c.Close())
+	}
 }

@@ -35,6 +35,7 @@ type rationer struct {
 	links        Links
 	gauge        *ration.Gauge
 	seenRefusals uint64
+	answers      ration.Packets // of all desks
 	claimants    ration.Claimants
 
 	mu    sync.Mutex
@@ -79,19 +80,21 @@ func (r *rationer) count(taken, offered int) {
 }
 
 // Drivers implements ration.Machine. It returns nothing on other systems than Linux.
-func (*rationer) Drivers() (sum ration.Packets) {
+func (*rationer) Drivers() map[string]ration.Packets {
 	self, err := procfs.Self()
 	if err != nil {
-		return sum
+		return nil
 	}
-	interfaces, _ := self.NetDev() // a file that cannot be read adds nothing
-	for _, i := range interfaces {
-		if i.TxDropped > 0 {
-			sum.Passed, sum.Lost = sum.Passed+i.TxPackets, sum.Lost+i.TxDropped
-		}
+	interfaces, _ := self.NetDev() // a file that cannot be read gives none
+	counts := make(map[string]ration.Packets, len(interfaces))
+	for name, i := range interfaces {
+		counts[name] = ration.Packets{Passed: i.TxPackets, Lost: i.TxDropped}
 	}
-	return sum
+	return counts
 }
+
+// Answers implements ration.Machine.
+func (r *rationer) Answers() ration.Packets { return r.answers }
 
 // Links implements ration.Machine.
 func (r *rationer) Links() map[string]ration.Packets {
@@ -106,11 +109,12 @@ func (d *Door) tick() {
 	r := &d.rationer
 	r.tick(d.refused.waiting())
 	all := r.claimants // of the last tick, since each group has a lock of its own
-	r.claimants = ration.Claimants{}
+	r.claimants, r.answers = ration.Claimants{}, ration.Packets{}
 	for _, c := range d.counters() {
 		now := c.hub.Lock()
 		c.hub.Core.SetRation(now, &r.ration, all)
 		r.claimants.Add(c.hub.Core.Claimants())
+		r.answers.Add(c.desk.Answers())
 		c.desk.Tick(now, c.unix())
 		c.notePatience(now)
 		c.hub.Unlock()

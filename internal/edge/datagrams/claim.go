@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"corvale.example/harrowgate/internal/edge/ration"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -53,12 +54,17 @@ func (d *Desk) claim(k *asker, m wire.Message) (c Claim) {
 		c.Repeats = m.Result == wire.RetryLater
 		if len(m.Replies) > 0 && !slices.ContainsFunc(m.Replies, isFirst) {
 			c.Repeats, c.Age = true, k.arrived-d.recent.ranAt(m.Replies[0].Commit)
-			if c.Cohort != 0 {
+			if d.answers.Lost++; c.Cohort != 0 {
 				k.conn.CountReplies(-1) // it goes when there is room to spare
 			}
+		} else if len(m.Replies) > 0 {
+			d.answers.Passed++
 		}
 	}
 	return c
 }
+
+// Answers is ration.Machine.Answers for this desk.
+func (d *Desk) Answers() ration.Packets { return d.answers }
 
 func isFirst(r wire.Reply) bool { return r.Result != wire.Replayed && r.Result != wire.AlreadyApplied }

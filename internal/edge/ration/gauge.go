@@ -20,6 +20,8 @@ const (
 	// The streams are slow in a heavy loss, so light losses then find how much room they need: up to streamsRoom.
 	// A light loss that outlasts that is not of this edge's making.
 	streamsRoom = 0.4
+	// If only the links show it, the limit ends. The paths then count as lossy until they have had no repeat for lossyFor.
+	lossyFor = time.Minute
 
 	// A driver that drops burstLoss of the packets may only have too short a queue for a burst. A limit of burstRoom times the rate spreads those.
 	burstLoss, burstRoom = 0.01, 1.25
@@ -56,6 +58,7 @@ type Gauge struct {
 	returns       time.Duration // see firstReturn
 	used          time.Duration // for how long the limit has been used since the last cut
 	usedAt        time.Duration
+	lossyUntil    time.Duration // see lossyFor
 	probedAt      time.Duration
 	earlyLosses   int // in a row, that followed a cut at once
 	heavySamples  int // in a row
@@ -91,9 +94,12 @@ func (g *Gauge) Tick(now time.Duration, sent, refusals uint64) (overflowed bool)
 		g.used, g.usedAt = g.used+s.length, now
 		g.signs.beWary(now)
 	}
+	if s.lag > 0 && now < g.lossyUntil {
+		g.lossyUntil = now + lossyFor
+	}
 	switch used := g.limit > 0 && now-g.usedAt <= s.length+s.lag; {
 	case s.stale:
-	case s.loss > 0 && s.lag > 0 && max(s.rate, g.signs.recent) > g.usual*surge:
+	case s.loss > 0 && s.lag > 0 && g.believesRepeats(now, s) && max(s.rate, g.signs.recent) > g.usual*surge:
 		g.loseInSurge(now, s)
 	case s.loss >= heavyLoss && s.lag > 0:
 		s.through = min(s.rate, g.usual)
@@ -123,12 +129,21 @@ func (g *Gauge) learnUsual(rate float64) {
 	}
 }
 
+// believesRepeats reports whether repeats in a surge are taken for a full interface. Lossy paths between the servers give the
+// same repeats. So once a cut has been made, or has failed to end them, replies must be missing too, or the links must have stalled.
+func (g *Gauge) believesRepeats(now time.Duration, s sample) bool {
+	return s.missed || s.stalled || now >= g.lossyUntil && (g.limit == 0 || g.bearsLight)
+}
+
 // loseInSurge takes a loss of unknown size. The interface then carries something between the usual rate and the present one.
 func (g *Gauge) loseInSurge(now time.Duration, s sample) {
 	rate := max(s.rate, g.signs.recent)
 	safe := max(g.usual, rate/deepestSurge)
 	knee := math.Sqrt(safe * rate)
 	g.begin(safe)
+	if !s.missed && !s.stalled { // the repeats alone do not justify going lower
+		g.least = knee * (1 - streamsRoom)
+	}
 	g.cut(now, s, knee, safe/knee)
 }
 
@@ -157,6 +172,10 @@ func (g *Gauge) loseLightly(now time.Duration, s sample) {
 		fallthrough
 	default:
 		g.returns /= 2
+	}
+	if g.knee <= g.least && s.lag > 0 && !s.missed {
+		g.limit, g.lossyUntil = 0, now+lossyFor
+		return
 	}
 	if g.knee <= g.least {
 		g.bearsLight, g.returns, g.used = true, firstReturn+2*s.lag, 0

@@ -18,11 +18,14 @@ type wire struct {
 	// foreign is the share of all packets that is lost whatever the edge sends, and cut is how many of two hosts are out of reach.
 	foreign float64
 	cut     int
+	// otherDrops is what another interface drops in a tick.
+	otherDrops uint64
 
-	random         *rand.Rand
-	sent, refusals uint64
-	drivers        Packets
-	links          map[string]Packets
+	random                  *rand.Rand
+	sent, refusals          uint64
+	drivers, other, answers Packets
+	missing                 []float64 // replies of each recent tick, whose gateways have yet to repeat
+	links                   map[string]Packets
 }
 
 var kinds = []string{"refuses", "drops", "loses"}
@@ -34,7 +37,11 @@ func newWire(kind string, capacity, demand float64) *wire {
 	return w
 }
 
-func (w *wire) Drivers() Packets { return w.drivers }
+func (w *wire) Drivers() map[string]Packets {
+	return map[string]Packets{"own": w.drivers, "other": w.other}
+}
+
+func (w *wire) Answers() Packets { return w.answers }
 
 func (w *wire) Links() (links map[string]Packets) {
 	links, w.links = w.links, map[string]Packets{}
@@ -63,6 +70,12 @@ func (w *wire) run(length time.Duration) (offered, through float64) {
 		default:
 			w.sent += uint64(packets)
 		}
+		w.other.Lost += w.otherDrops
+		again := 0.0
+		if w.missing = append(w.missing, (rate-passed)*tickInterval.Seconds()); len(w.missing) > 20 {
+			again, w.missing = min(w.missing[0], rate*tickInterval.Seconds()), w.missing[1:]
+		}
+		w.answers.Add(Packets{uint64(rate*tickInterval.Seconds() - again), uint64(again)})
 		for i, host := range []string{"a", "b"} {
 			p := w.links[host]
 			for range 3 {
@@ -127,6 +140,26 @@ func TestLossesThatAreNotTheEdgesDoingHoldNobodyBack(t *testing.T) {
 			if offered, _ := w.run(10 * time.Second); offered < 0.98*w.demand {
 				t.Errorf("with %s, %.0f of %.0f replies left", name, offered, w.demand)
 			}
+		}
+	}
+}
+
+func TestAnotherInterfacesDropsHoldNobodyBack(t *testing.T) {
+	w := newWire("drops", 1e6, 3000)
+	w.otherDrops = 5
+	if offered, _ := w.run(10 * time.Second); offered < 0.99*w.demand {
+		t.Errorf("%.0f of %.0f replies left", offered, w.demand)
+	}
+}
+
+func TestABurstOnPathsThatHaveJustTurnedLossyIsSoonLetThrough(t *testing.T) {
+	for _, loss := range []float64{0.02, 0.04} {
+		w := newWire("loses", 1e6, 50)
+		w.foreign, w.demand = loss, 5000
+		first, _ := w.run(3 * time.Second)
+		t.Logf("with a loss of %v, the first 3 s had %.0f", loss, first)
+		if offered, _ := w.run(20 * time.Second); offered < 0.99*w.demand {
+			t.Errorf("with a loss of %v, %.0f of %.0f replies left", loss, offered, w.demand)
 		}
 	}
 }

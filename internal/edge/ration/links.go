@@ -9,6 +9,8 @@ const (
 	linkFading, backgroundFading = 0.85, 0.998
 	// Repeats are a sign only if they are aboveBackground times what the paths lose while the edge is calm.
 	aboveBackground = 3
+	// A host's links have stalled after repeats in stallRepeats samples with no delivery.
+	stallRepeats = 2
 	// Most hosts must have had one within commonFor, or else one host's path may be to blame. Once the
 	// interface is known to have a limit, knownFor is enough.
 	commonFor, knownFor = 500 * time.Millisecond, 10 * time.Second
@@ -31,7 +33,7 @@ type links struct {
 
 type host struct {
 	lostAt  time.Duration // 0 if it has had no repeat
-	stalled bool          // it has had no delivery since its last repeat
+	repeats uint64        // the samples that have had any, since its last delivery
 }
 
 // take takes a sample's counts, and reports whether they have repeats beyond the background.
@@ -41,7 +43,10 @@ func (l *links) take(now time.Duration, counts map[string]Packets, calm, stale b
 	hosts := make(map[string]host, len(counts))
 	for name, p := range counts {
 		h := l.hosts[name]
-		if h.stalled = p.Passed == 0 && (h.stalled || p.Lost > 0); p.Lost > 0 {
+		if h.repeats += min(p.Lost, 1); p.Passed > 0 {
+			h.repeats = 0
+		}
+		if p.Lost > 0 {
 			h.lostAt = now
 		}
 		hosts[name], sum.Passed, sum.Lost = h, sum.Passed+p.Passed, sum.Lost+p.Lost
@@ -67,7 +72,7 @@ func (l *links) most(are func(host) bool) bool {
 }
 
 // stalled reports whether most hosts' links wait to repeat a segment.
-func (l *links) stalled() bool { return l.most(func(h host) bool { return h.stalled }) }
+func (l *links) stalled() bool { return l.most(func(h host) bool { return h.repeats >= stallRepeats }) }
 
 // loss returns the share of segments that the edge's own interface seems to lose, or 0.
 func (l *links) loss(now time.Duration, limited bool) float64 {

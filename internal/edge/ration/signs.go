@@ -16,6 +16,10 @@ const (
 	recentSamples       = 6
 	// After a cut, the interface's queue stays full for up to drainLag. A link repeats a segment up to repeatLag after its loss.
 	drainLag, repeatLag = 50 * time.Millisecond, 250 * time.Millisecond
+	// An interface that has had fewer packets than ownShare of the replies is not theirs.
+	ownShare = 0.75
+	// Gateways are missing replies if missedShare of the recent answers are to writes that had been answered before.
+	missedShare, missedFading = 0.08, 0.6
 	// Links' repeats say nothing new for explainedFor after a refusal or a drop.
 	explainedFor = time.Second
 )
@@ -23,12 +27,17 @@ const (
 // Packets counts those that got through, and those that did not.
 type Packets struct{ Passed, Lost uint64 }
 
+// Add adds other counts.
+func (p *Packets) Add(other Packets) { p.Passed, p.Lost = p.Passed+other.Passed, p.Lost+other.Lost }
+
 // A Machine has the signs that the door's own sending does not show.
 type Machine interface {
-	// Drivers returns the counts so far of the interfaces that have dropped outgoing packets.
-	Drivers() Packets
+	// Drivers returns each interface's counts of outgoing packets so far.
+	Drivers() map[string]Packets
 	// Links returns, for each other host that has a replica, the segments that have been delivered and repeated since the last call.
 	Links() map[string]Packets
+	// Answers returns how many have been given so far: as Lost to writes that had been answered before, and as Passed to others.
+	Answers() Packets
 }
 
 // A sample is what the signs say of a short time.
@@ -39,6 +48,7 @@ type sample struct {
 	lag           time.Duration // by which the sign of that loss may be late
 	clean         bool          // there has lately been no sign of a loss
 	stale         bool          // its loss may be from before the last cut
+	missed        bool          // see missedShare
 	stalled       bool          // most links wait to repeat a segment, so no sign of a loss would come from them
 }
 
@@ -51,9 +61,12 @@ type signs struct {
 	ticks, refused int    // and how many of those followed a refusal
 
 	recent    float64 // the rate of replies in the last recentSamples
-	drivers   Packets
+	drivers   map[string]Packets
+	counted   uint64        // the replies that had been sent by then
 	countedAt time.Duration // 0 if the edge has not been busy since
 	links     links
+	answers   Packets
+	missed    fading // of the recent answers
 
 	waryUntil, cleanAt, cutAt, explainedUntil time.Duration
 }
@@ -83,7 +96,10 @@ func (s *signs) tick(now time.Duration, sent, refusals uint64, usual float64, li
 	if repeated {
 		s.beWary(now)
 	}
-	dropped := s.dropped(now, busy, sent-s.sent)
+	dropped := s.dropped(now, busy, sent)
+	answers := s.machine.Answers()
+	s.missed.add(Packets{answers.Passed - s.answers.Passed, answers.Lost - s.answers.Lost}, missedFading)
+	s.answers, m.missed = answers, s.missed.share() >= missedShare
 	m.through, m.stalled = m.rate, s.links.stalled()
 	switch {
 	case s.refused > 0:
@@ -103,20 +119,22 @@ func (s *signs) tick(now time.Duration, sent, refusals uint64, usual float64, li
 	return m, true
 }
 
-// dropped returns the share of packets that the drivers are now seen to have dropped.
-func (s *signs) dropped(now time.Duration, busy bool, replies uint64) float64 {
+// dropped returns the share of packets that the replies' interface is now seen to have dropped. It takes the count of all replies so far.
+func (s *signs) dropped(now time.Duration, busy bool, sent uint64) (share float64) {
 	if !busy {
-		s.countedAt = 0
+		s.countedAt, s.drivers = 0, nil
 	}
 	if !busy || s.countedAt != 0 && now >= s.waryUntil && now-s.countedAt < countEvery {
 		return 0
 	}
-	before, first := s.drivers, s.countedAt == 0
-	s.drivers, s.countedAt = s.machine.Drivers(), now
-	if first || s.drivers.Lost <= before.Lost || s.drivers.Passed < before.Passed { // the counts fall when an interface is removed
-		return 0
+	earlier, replies := s.drivers, float64(sent-s.counted)
+	s.drivers, s.countedAt, s.counted = s.machine.Drivers(), now, sent
+	for name, p := range s.drivers {
+		before, known := earlier[name]
+		lost := float64(p.Lost) - float64(before.Lost)
+		if all := lost + float64(p.Passed) - float64(before.Passed); known && all >= replies*ownShare {
+			share = max(share, lost/all)
+		}
 	}
-	lost := s.drivers.Lost - before.Lost
-	// An interface that carries fewer packets than the replies is not theirs.
-	return float64(lost) / float64(max(lost+s.drivers.Passed-before.Passed, replies))
+	return share
 }

@@ -49,12 +49,15 @@ type narrowInterface struct {
 }
 
 // Drivers implements ration.Machine.
-func (n *narrowInterface) Drivers() ration.Packets {
+func (n *narrowInterface) Drivers() map[string]ration.Packets {
 	if n.excess != droppedExcess {
-		return ration.Packets{}
+		return nil
 	}
-	return n.drivers
+	return map[string]ration.Packets{"": n.drivers}
 }
+
+// Answers implements ration.Machine.
+func (n *narrowInterface) Answers() ration.Packets { return n.edge.desk.Answers() }
 
 // Links implements ration.Machine.
 func (n *narrowInterface) Links() map[string]ration.Packets {
