@@ -52,3 +52,40 @@ Its streams are harsher than Linux's, which go on sending behind a lost segment.
 
 **The question,** written before the machines were started: does the ration keep the rate where real interfaces are the limit? One machine cannot say, since its rig limits only one direction, at a fixed rate, and costs no processor time.
 The smallest cluster that may answer it has three machines, each with a replica and an edge, one for the audit, and enough others to offer about twice what those three carry. 0.7.0 and the new code run in turn: rising steps, and then a failover near the limit.
+
+Three machines of 4 cores ran out of processors first, and did not collapse. Three of 8 cores did, with seventeen of 4 cores for the gateways. The runs took 79 core-hours in all.
+The load was 80, 160 and 260 thousand writes a second for 5 s each, then 400 for 10 s, and 80 for 20 s. Gateways woke once, and made about two writes. The audits were complete, and found nothing wrong.
+
+| in the order of the runs; rates in thousands a second | during the 400 | the worst second | pending at the end | commands' p99, s | steady gateways' |
+|---|---|---|---|---|---|
+| 0.7.0 | 40 | 12 | 0 | 2.9 | 4.0 |
+| the ration (`3a1e33ee`) | 188 | 80 | 0 | 10.9 | 12.3 |
+| and new requests pass old ones, as in 0.7.0 but sooner | 77 | 42 | 0 | 6.5 | 11.3 |
+| the ration, with its limit fixed at 62,000 replies a second | 222 | 118 | 0 | 5.7 | 8.7 |
+| the ration, on a later commit that logged round trips | 84 | 45 | 0 | 10.2 | 17.6 |
+| and a reply that says to wait is charged as three, twice | 122; 111 | 59; 58 | 0 | 18.9; 19.9 | 24.9; 20.4 |
+| 0.7.0 | 7 | 3 | 3.7 million | 24.4 | 32.2 |
+| the ration | 112 | 58 | 0 | 13.8 | 18.6 |
+
+**The collapse is gone, but the rate is not kept.** The best was 260 to 310. The hosts withheld from 0.1 to 3.7 cores of a machine, and that changed within minutes, so single runs say little of the two trials. Both are in the history, and were removed.
+A failover at 150,000 writes a second harmed neither version: the p99 was 225 ms with 0.7.0, and 311 with the ration. That load proved to be well below the limit, so a failover near the limit has run only on one machine.
+
+### What stands in the way
+
+1. **These interfaces delay packets long before they drop them.** At the limit that drops give, about 110,000 replies a second, a round trip between two servers took 20 to 35 ms, against 5 in a calm. With the limit fixed at 62,000 it took 7 to 13 between the two sounder machines.
+   The primary takes longer trips for a queue in its pipeline, and cuts the grants: to 90 to 450 kB in one dip, against 8 MB when the rate was highest. The gauge needs a sign of delay.
+   TCP's smoothed round trip rose by 12 to 30 ms, but delayed acknowledgements add 14 to it on an idle link, and the probes would add more. It was not built.
+2. **Ignored gateways fill the way in.** In one overload the gateways sent 1.15 million packets a second, and the servers got a third of them. That loss spares no priority credential, which is why commands waited longer than in 0.7.0's better run.
+   Only `retry_later` quiets a deployed gateway. An edge would have to tell a full way in from a full way out, and then spend replies on it. The clients' own back-off was not changed.
+
+## What an independent test found
+
+A model that had not written the ration tried it on one machine, and found three faults, each with a file in `bugs/`.
+
+| fault | rule since |
+|---|---|
+| [Another interface's drops](bugs/another-interfaces-drops-held-an-edge-back.md) | Only an interface that has had about as many packets as the replies counts. |
+| [Lossy paths between sites](bugs/lossy-paths-held-an-edge-back.md) | After one cut, repeats count in a surge only if gateways are missing replies too. Repeats that outlast the cuts end the limit. |
+| [Operators could not connect](bugs/thinned-dials-shut-out-operators.md) | Their addresses are spared. |
+
+Requiring missed replies for the first cut too came 250 ms late, and the simulator then carried half to three quarters of the capacity.

@@ -1,0 +1,12 @@
+# Lossy paths between sites halved the rate
+
+**Found by** an independent test, by a model, before any release had the [ration](../rationing-replies.md).
+
+**How it showed.** With 2% loss between sites, a burst after an idle time was cut from 16,000 writes a second to under 8,000, for as long as it lasted.
+
+**Cause.** Every repeated segment in a surge cut the limit anew. The usual rate and the paths' usual loss are learnt only in a calm, so neither caught up.
+
+**Fix.** After the first cut, repeats count in a surge only if gateways are missing replies too, or the links have stalled. Repeats that outlast the cuts end the limit, and the paths then count as lossy.
+The first such burst is still held back for a second or two.
+
+**Test.** `TestABurstOnPathsThatHaveJustTurnedLossyIsSoonLetThrough`.
