@@ -55,14 +55,17 @@ def parse_options() -> argparse.Namespace:
     p.add_argument("--groups", type=int, default=1)
     p.add_argument("--starve", choices=["edge", "replica"], help="these nodes share one core")
     p.add_argument("--hogs", type=int, default=0, help="busy loops on that core")
-    p.add_argument("--freeze", type=int, help="the second at which the first group's primary is frozen for 1 s")
+    p.add_argument("--freeze", type=int, help="the second at which the primary of a single group is frozen for 1 s")
     p.add_argument("--stall", type=int, default=0, help="ms of each second in which the network stands still")
     p.add_argument("--loss", type=float, default=0, help="the share of packets that is lost between sites")
     p.add_argument("--shards", type=int, default=5, help="processes that play the gateways")
     p.add_argument("--drain", type=int, default=15, help="seconds for the last writes")
     p.add_argument("--keep", type=Path, help="a folder for the logs and the report")
     p.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
-    return p.parse_args()
+    o = p.parse_args()
+    if o.freeze is not None and o.groups > 1:
+        p.error("--freeze needs a single group")
+    return o
 
 
 def run(*command: object) -> str:

@@ -173,7 +173,7 @@ func (g *Gauge) loseLightly(now time.Duration, s sample) {
 	default:
 		g.returns /= 2
 	}
-	if g.knee <= g.least && s.lag > 0 && !s.missed {
+	if g.knee <= g.least && s.lag > 0 && !s.missed && !s.waiting {
 		g.limit, g.lossyUntil = 0, now+lossyFor
 		return
 	}

@@ -45,6 +45,7 @@ type sample struct {
 	length        time.Duration
 	rate, through float64       // replies a second that were sent, and that are not known to be lost
 	loss          float64       // the share of packets
+	waiting       bool          // most replies are no answers, so few could be missed
 	lag           time.Duration // by which the sign of that loss may be late
 	clean         bool          // there has lately been no sign of a loss
 	stale         bool          // its loss may be from before the last cut
@@ -99,6 +100,7 @@ func (s *signs) tick(now time.Duration, sent, refusals uint64, usual float64, li
 	dropped := s.dropped(now, busy, sent)
 	answers := s.machine.Answers()
 	s.missed.add(Packets{answers.Passed - s.answers.Passed, answers.Lost - s.answers.Lost}, missedFading)
+	m.waiting = float64(answers.Passed+answers.Lost-s.answers.Passed-s.answers.Lost) < float64(sent-s.sent)/2
 	s.answers, m.missed = answers, s.missed.share() >= missedShare
 	m.through, m.stalled = m.rate, s.links.stalled()
 	switch {

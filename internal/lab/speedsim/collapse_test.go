@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/scenario"
 	"corvale.example/harrowgate/internal/lab/slow"
 )
@@ -26,7 +27,7 @@ type load struct {
 }
 
 // runShared offers the loads in turn, from gateways that wake and write once. Steady and priority gateways write beside them.
-func runShared(t *testing.T, events string, prepare func(*narrowInterface), loads ...load) *Report {
+func runShared(t *testing.T, seed int, events string, prepare func(*narrowInterface), loads ...load) *Report {
 	const link = "topic_choice = \"own\"\nrtt = [0.04, 0.12]\nloss = [0.001, 0.001]\n"
 	text, end := "", sharedBegins
 	for _, name := range []string{`name = "steady"`, "name = \"controls\"\nkind = \"command\""} {
@@ -37,7 +38,7 @@ func runShared(t *testing.T, events string, prepare func(*narrowInterface), load
 			i, l.multiple*sharedCapacity/sharedScale*float64(l.seconds), end, l.seconds, link)
 		end += l.seconds
 	}
-	s, err := scenario.Parse(fmt.Appendf(nil, "duration = %d\nwarmup = %d\nsites = 3\n%s%s", end, sharedBegins-1, text, events))
+	s, err := scenario.Parse(fmt.Appendf(nil, "seed = %d\nduration = %d\nwarmup = %d\nsites = 3\n%s%s", seed, end, sharedBegins-1, text, events))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -82,7 +83,7 @@ func eachExcess(t *testing.T, events string, from, to int, loads ...load) {
 	for name, excess := range map[string]excess{"refused": refusedExcess, "dropped": droppedExcess, "silent": silentExcess} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if err := checkShared(t, runShared(t, events, func(n *narrowInterface) { n.excess = excess }, loads...), from, to); err != nil {
+			if err := checkShared(t, runShared(t, 1, events, func(n *narrowInterface) { n.excess = excess }, loads...), from, to); err != nil {
 				t.Error(err)
 			}
 		})
@@ -90,7 +91,7 @@ func eachExcess(t *testing.T, events string, from, to int, loads ...load) {
 	t.Run("unrationed", func(t *testing.T) {
 		t.Parallel()
 		planted := func(n *narrowInterface) { n.excess, n.unrationed = droppedExcess, true }
-		if checkShared(t, runShared(t, events, planted, loads...), from, to) == nil {
+		if checkShared(t, runShared(t, 1, events, planted, loads...), from, to) == nil {
 			t.Error("edges that reply to every datagram pass too")
 		}
 	})
@@ -101,7 +102,23 @@ func TestAnOverloadOfSharedInterfacesKeepsTheRate(t *testing.T) {
 	eachExcess(t, "", 4, 10, load{0.5, 2}, load{2, 4}, load{0.5, 4})
 }
 
+var (
+	primaryPauses = fmt.Sprintf("[[event]]\nat = %d\naction = \"pause\"\ntarget = \"primary\"\nlength = 1\n", sharedBegins+4)
+	nearlyFull    = []load{{0.5, 2}, {0.9, 9}}
+)
+
 func TestAFailoverAtNearlyFullSharedInterfacesKeepsTheRate(t *testing.T) {
-	pause := fmt.Sprintf("[[event]]\nat = %d\naction = \"pause\"\ntarget = \"primary\"\nlength = 1\n", sharedBegins+4)
-	eachExcess(t, pause, 7, 11, load{0.5, 2}, load{0.9, 9})
+	eachExcess(t, primaryPauses, 7, 11, nearlyFull...)
+}
+
+// See journal/bugs/the-ration-settles-slowly.md.
+func TestTheRationSettlesSoonAfterAFailoverWhateverTheSeed(t *testing.T) {
+	slow.Skip(t)
+	t.Parallel()
+	var shown error
+	for seed, excess := range map[int]excess{4: droppedExcess, 9: silentExcess} {
+		r := runShared(t, seed, primaryPauses, func(n *narrowInterface) { n.excess = excess }, nearlyFull...)
+		shown = errors.Join(shown, checkShared(t, r, 7, 11))
+	}
+	knownbug.Allow(t, shown)
 }
