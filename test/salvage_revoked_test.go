@@ -80,3 +80,17 @@ func TestASalvageLeavesOutNoRevocationOfALostSuccessor(t *testing.T) {
 		})
 	}
 }
+
+// The flag that answers for an unknown cluster's file answers for damage too, so the damage must be named first.
+func TestASalvageNamesADamagedBlocklistBesideAnUnknownOne(t *testing.T) {
+	c := startCalm(t, oneSmallGroup)
+	c.agree()
+	c.must(c.EachReplica((*local.Replica).Kill), local.Each(c.Edges, (*local.Node).Kill))
+	c.dropBlocklists(c.Replicas...)
+	list, _, err := blocklist.Open(config.Folder{Dir: c.Config.ReplicaDir(1), Cluster: config.ID{1}})
+	c.must(err)
+	list.Add([]wire.Revocation{{Key: wire.KeyOf("other"), IssuedBefore: 1}})
+	damaged := filepath.Join(c.Config.ReplicaDir(0), blocklist.FileName)
+	c.must(list.Save(), os.WriteFile(damaged, make([]byte, 256), 0o600))
+	c.commandFails(argv("salvage 0 --replace-parent --out "+filepath.Join(t.TempDir(), "next")), damaged+" is damaged")
+}

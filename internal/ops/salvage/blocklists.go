@@ -50,6 +50,10 @@ func readBlocklists(in replicaFolders, given Replacement) (b blocklists, _ error
 		}
 		b = blocklists{revoked: append(b.revoked, sound...)}
 	}
+	if len(b.lost) > 0 && !given.None { // first, since a file that is given for an unknown cluster's answers this too
+		return b, fmt.Errorf("nothing was made, since %s is damaged, and a credential that only it had revoked would work again; "+
+			"give the newest sound %s of any replica or edge with --revoked FILE, or add --without-damaged-revocations if there is none", b.lost[0].File, blocklist.FileName)
+	}
 	var taken blocklist.List
 	taken.Add(b.revoked)
 	for _, file := range slices.Sorted(maps.Keys(foreign)) {
@@ -57,10 +61,6 @@ func readBlocklists(in replicaFolders, given Replacement) (b blocklists, _ error
 			return b, fmt.Errorf("nothing was made, since %s has revocations that may be another cluster's; if it is from this cluster, or from one "+
 				"that served in its place, such as a promoted standby, add --revoked %[1]s; if it is a test's or a rehearsal's, move it away", file)
 		}
-	}
-	if len(b.lost) > 0 && !given.None {
-		return b, fmt.Errorf("nothing was made, since %s is damaged, and a credential that only it had revoked would work again; "+
-			"give the newest sound %s of any replica or edge with --revoked FILE, or add --without-damaged-revocations if there is none", b.lost[0].File, blocklist.FileName)
 	}
 	return b, nil
 }

@@ -58,9 +58,9 @@ func TestAReleasesLogsGiveItsState(t *testing.T) {
 			if compared := replayReleased(t, gob.NewDecoder(bufio.NewReader(steps))); compared == 0 {
 				t.Error("no checkpoint was compared")
 			}
-			// A seed that the release's own oracle fails has still made a log that this build must apply alike.
-			if err := run.Wait(); !strings.Contains(report.String(), fmt.Sprint(*releasedSeeds, " seeds from 1,")) {
-				t.Errorf("the release's simulator did not run to its end: %v\n%s", err, &report)
+			// The release's own oracle fails seed 1 of one theme: see journal/bugs/open-seeds.md. This build must still apply that log alike.
+			if err := run.Wait(); err != nil && theme != "gateways" || !strings.Contains(report.String(), fmt.Sprint(*releasedSeeds, " seeds from 1,")) {
+				t.Errorf("the release's simulator failed: %v\n%s", err, &report)
 			}
 		})
 	}

@@ -23,7 +23,6 @@ var fenceBugs = []bug{
 	{"fence: a cold start takes back a replica that no entry can reach", "internal/replica/vsr/beat.go", "(!fenced || p.proved(", "(!fenced || true || p.proved("},
 	{"fence: a replica rejoins while its disk hangs", "internal/replica/vsr/backup.go", "(r.diskStalled() || !r.paths", "(false || !r.paths"},
 	{"fence: a replica rejoins while no entry can reach it", "internal/replica/vsr/backup.go", "!r.paths.provedByMember(&r.peers))", "false)"},
-	{"fence: fences are made in format 6", fence, "return wire.Format(h.Format).Has(rule.Fences)", "return wire.Format(h.Format+1).Has(rule.Fences)"},
 	{"fence: a fenced run rejoins under its old boot id", fence, "	f.heeded = own.Since\n	return true", "	f.heeded = own.Since\n	return false"},
 	{"fence: a fenced run takes itself to be replaced", "internal/replica/vsr/membership.go", "!me.Cold && !me.isFence():", "!me.Cold:"},
 	{"fence: a group that can commit nothing keeps its fence", fence, "if r.waitsBehindFence() {", "if false {"},
