@@ -275,11 +275,22 @@ func portOf(address string) string {
 	return port
 }
 
-// NextEdge returns the first addresses on host that none of the cluster's edges has.
+// dialled returns the addresses at which the cluster's nodes are reached.
+func (c Cluster) dialled() (all []string) {
+	for _, r := range c.Replicas {
+		all = append(all, r.Peer, r.Link, r.Admin)
+	}
+	for _, e := range c.Edges {
+		all = append(all, e.Binary, e.HTTPS)
+	}
+	return all
+}
+
+// NextEdge returns the first addresses on host that none of the cluster's nodes has.
 func (c Cluster) NextEdge(host string, basePort int) EdgeAddresses {
-	for nth := 0; ; nth++ {
+	for nth, taken := 0, c.dialled(); ; nth++ {
 		next := edgeAt(host, basePort, nth)
-		if !slices.ContainsFunc(c.Edges, func(e EdgeAddresses) bool {
+		if !slices.Contains(taken, next.Binary) && !slices.Contains(taken, next.HTTPS) && !slices.ContainsFunc(c.Edges, func(e EdgeAddresses) bool {
 			return machine(Host(e.Binary)) == machine(host) && edgeAt(Host(e.Binary), basePort, nth).Binary == e.Binary
 		}) {
 			return next

@@ -92,16 +92,13 @@ func (c Cluster) Validate() error {
 	for _, name := range c.EdgeNames {
 		errs = append(errs, CheckHost(name))
 	}
-	var dialled []string
 	for i, r := range c.Replicas {
-		dialled = append(dialled, r.Peer, r.Link, r.Admin)
 		errs = append(errs, checkMetrics(c.ReplicaName(i)+" metrics", r.Metrics))
 	}
 	for i, e := range c.Edges {
-		dialled = append(dialled, e.Binary, e.HTTPS)
 		errs = append(errs, checkMetrics(c.EdgeName(i)+" metrics", e.Metrics), e.checkOptional(c.EdgeName(i)+" "))
 	}
-	return errors.Join(append(errs, checkDial("address", dialled))...)
+	return errors.Join(append(errs, checkDial("address", c.dialled()))...)
 }
 
 // ReplicaDir is the folder of replica index.
