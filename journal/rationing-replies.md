@@ -89,3 +89,10 @@ A model that had not written the ration tried it on one machine, and found three
 | [Operators could not connect](bugs/thinned-dials-shut-out-operators.md) | Their addresses are spared. |
 
 Requiring missed replies for the first cut too came 250 ms late, and the simulator then carried half to three quarters of the capacity.
+
+## On one idle machine
+
+[Performance](../docs/performance.md#overload) has the table. The rate is kept, at 90% of the best or more, wherever outgoing packets are the limit. At twice the capacity the p99 was back within 1 s by the backlog's end.
+The bystanders' waits are of the whole run. Where those miss their targets, the cause was not traced.
+
+Starved edges and replicas, a busy fleet, TLS and two groups ran only once or twice each, on a busy machine. Slow disks, HTTPS, MQTT and gateways of 0.6.0 did not run. What the ration costs a calm cluster was not measured by itself.

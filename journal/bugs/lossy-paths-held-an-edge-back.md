@@ -7,6 +7,7 @@
 **Cause.** Every repeated segment in a surge cut the limit anew. The usual rate and the paths' usual loss are learnt only in a calm, so neither caught up.
 
 **Fix.** After the first cut, repeats count in a surge only if gateways are missing replies too, or the links have stalled. Repeats that outlast the cuts end the limit, and the paths then count as lossy.
-The first such burst is still held back for a second or two.
+
+**It is only partly mended.** Three runs on an idle machine then carried all 16,100 writes a second on average. But each had seconds with a p99 of over 1 s, the last at seconds 10, 17 and 22 of 23, where 0.7.0 had at most 393 ms. Those were not traced.
 
 **Test.** `TestABurstOnPathsThatHaveJustTurnedLossyIsSoonLetThrough`.
