@@ -38,8 +38,15 @@ Giving up everything let one large holder [cost every meter its commands](bugs/a
 | Count each holder's unread bytes in the state | Every write would have to find the holders of its topic, to serve a rare event. |
 | Sample the held records, and log the holders to give up | Chosen. It costs nothing until the records do not fit, and replicas need not agree on the sample. |
 
-A holder is a prefix or MQTT filter, called an *interest* in the code, since giving up one gateway frees nothing while another follows the same prefix. The primary reads about 8 KiB at 16 places of the held log, and from 16 parcels. It gives up interests in order of their estimated size, until the rest fits. A record stays while any other interest has yet to read it.
+A holder is a prefix or MQTT filter, called an *interest* in the code, since giving up one gateway frees nothing while another follows the same prefix. A record stays while any other interest has yet to read it.
 
-An independent test, by a model, lost a few small holders beside the large one in 2 of 24 runs. The likely cause is a place that falls on their commands, which then stand for a sixteenth of the log. So a first round takes nothing that is under an eighth of the largest. Holders of the second rank then cost another 5 s.
+| how the holders are ranked | outcome |
+|---|---|
+| 8 KiB at each of 16 places; 128 holders a round; after three rounds, all | Built first. A place that fell on a few commands made them a sixteenth of the log, and 16 places see at most 16 holders whose records lie in runs. [Twenty middling holders cost every meter its commands](bugs/middling-holders-cost-every-meter-its-commands.md). |
+| The same, with nothing under an eighth of the largest in a first round | Built second. It mended only the first of those causes. |
+| Count by buckets of a hash, and log a bitmap | Not built. A small holder that shares a bucket with a large one would be lost with it. |
+| **Count every held record, or an even 64 MiB of them** | Chosen. Records are added up by the set of interests that have yet to read them, so the log and the state name interests by a hash of 8 bytes, and a round may give up 262,144. |
 
-A second round waits for the sweep to pass over every topic. Otherwise, with millions of topics, it would find the log still held, see only the small holders, and give those up. That wait is in the state, so a new primary keeps to it. After three rounds without the log moving on, everything is given up as before: the limit must keep writes going whatever holds the log.
+There is no last round in which all are given up. All go only if the count finds no record at all, as when they are unreadable. The price is time: a sample sees only some of millions of equal holders, so those take many rounds, and the log stays over its limit meanwhile.
+
+A second round waits for the sweep to pass over every topic. Otherwise, with millions of topics, it would find the log still held, see only the small holders, and give those up. That wait is in the state, so a new primary keeps to it.

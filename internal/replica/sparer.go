@@ -6,7 +6,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
-	"corvale.example/harrowgate/internal/replica/coldlog"
+	"corvale.example/harrowgate/internal/replica/budget"
 )
 
 // A size limit spares the records that gateways have yet to read, and the keeper copies them out of its way.
@@ -16,8 +16,8 @@ const (
 	sparedShare = 4
 	// sparingPatience is how long spared records may hold a log that is over its limit while the keeper gains nothing.
 	sparingPatience = 5 * keepPause
-	// The largest interests are given up selectiveRounds times, and at most interestsPerRound at a time. If the log is still held, all are.
-	selectiveRounds, interestsPerRound = 3, 128
+	// One command gives up at most interestsPerCommand, and one round at most interestsPerRound.
+	interestsPerCommand, interestsPerRound = 1 << 15, 1 << 18
 )
 
 // A sparer decides when spared records are given up. They may not fit among the kept, or a file system may have no space for
@@ -30,9 +30,13 @@ type sparer struct {
 	// keeper has a step under way. So a pause of the process, or a stall of commits, is not taken for records that do not fit.
 	waited, looked time.Duration
 
-	rounds   int         // since the keeper last got past a round's stretch
-	stretch  wire.Commit // the end of the records that held the log in the last round
-	choosing bool        // a round's sample is being taken
+	census *census              // of the round that is under way
+	rest   []broker.InterestKey // that it has yet to log
+	// unsure says that the last round may not have given up enough, so that the next need not wait.
+	unsure bool
+	// futile counts the rounds that found records which should have fitted, since the keeper last got past a round's stretch.
+	futile  int
+	stretch wire.Commit // the end of the records that held the log in the last round
 }
 
 // overdue returns the commit number through which only spared records hold a log that is over its limit, or 0.
@@ -48,10 +52,10 @@ func (s *sparer) givesUp(now time.Duration, k *broker.Keeping, kept, limit int64
 	s.waited, s.looked = s.waited+min(now-s.looked, keepPause), now
 	switch {
 	case overdue(k, limit) == 0:
-		s.watching = false
+		s.watching, s.unsure = false, false
 	case !s.watching || k.NeededFrom() > s.neededFrom && kept <= limit/sparedShare || kept < s.leastKept:
 		s.watching, s.neededFrom, s.leastKept, s.waited = true, k.NeededFrom(), kept, 0
-	case s.waited >= sparingPatience:
+	case s.waited >= sparingPatience || s.unsure:
 		s.watching = false
 		return true
 	}
@@ -62,7 +66,19 @@ func (s *sparer) givesUp(now time.Duration, k *broker.Keeping, kept, limit int64
 func (n *Node) watchSpared(now time.Duration) {
 	t, k := n.term, &n.applied.keeping
 	if k.NeededFrom() >= t.sparer.stretch {
-		t.sparer.rounds = 0
+		t.sparer.futile = 0
+	}
+	if c := t.sparer.census; c != nil {
+		switch {
+		case len(t.sparer.rest) > 0:
+			n.stopSparing(t.sparer.rest)
+		case c.busy || now < c.resume:
+		case c.done():
+			n.giveUpLargest(c)
+		default:
+			n.count(c)
+		}
+		return
 	}
 	if k.GivingUp { // until then there is no telling whether it was enough
 		t.sparer.watching = false
@@ -73,35 +89,47 @@ func (n *Node) watchSpared(now time.Duration) {
 	if local := n.applied.archive.Local(); k.Through < local && !t.keeper.blocked && (!t.refusing || k.Spared <= local) {
 		t.sparer.watching = false
 	} else if !t.keeper.busy && t.sparer.givesUp(now, k, k.Bytes-t.keeper.slack.total, n.applied.Limits.MaxBytes) {
-		if t.sparer.rounds < selectiveRounds && !t.sparer.choosing && n.Format().Has(rule.LargestInterestsGoFirst) {
-			n.giveUpLargest()
+		if n.Format().Has(rule.LargestInterestsGoFirst) {
+			t.sparer.census = newCensus(k, n.host.Random())
 		} else {
 			n.stopSparing(nil)
 		}
 	}
 }
 
-// giveUpLargest samples the spared records, and gives up the interests that hold the most. Each round leaves half as much
-// room as the last. If it finds none, as when the records are unreadable, it gives up all.
-func (n *Node) giveUpLargest() {
-	t, k, first := n.term, n.applied.keeping, n.term.sparer.rounds == 0
-	room := min(n.applied.Limits.MaxBytes/sparedShare, KeptLimit(n.keepingBudget())) >> t.sparer.rounds
-	t.sparer.rounds, t.sparer.stretch, t.sparer.choosing = t.sparer.rounds+1, k.Spared, true
-	log := coldlog.NewLog(n.archivist.cache, n.applied.archive.List, n.machine.broker.NewDecoder(), n.disk, nil)
-	reader := n.machine.broker.NewReader(log)
-	var samples []broker.SparedSample
-	var largest []broker.Interest
-	n.host.Spawn(func() { samples = sampleSpared(reader, &k) }, func() {
-		n.archivist.cache.Supply(log, nil)
-		n.Query(func(b *broker.Broker) { largest = b.LargestInterests(samples, room, interestsPerRound, first) }, func() {
-			if t.sparer.choosing = false; n.term == t && (len(largest) > 0 || !log.Lacks()) { // the next round finds what the archive has supplied
-				n.stopSparing(largest)
-			}
-		})
+// giveUpLargest ends a round. It gives up the interests that hold the most, until the other records fit with a quarter of the room to spare.
+// If they fit already, something else keeps them from being copied, and each such round leaves far fewer. If it finds none, it gives up all.
+func (n *Node) giveUpLargest(c *census) {
+	t, k, limit := n.term, &n.applied.keeping, n.applied.Limits.MaxBytes
+	s, held := &t.sparer, c.holdings.Bytes()
+	room, hurried := min(limit/sparedShare, KeptLimit(n.keepingBudget()))/4*3, s.unsure
+	s.unsure, s.stretch = false, c.Spared
+	if overdue(k, limit) == 0 || held <= room && (hurried || k.NeededFrom() > c.NeededFrom()) {
+		s.census = nil
+		return
+	}
+	if held <= room {
+		room, s.futile = held>>(1<<s.futile), min(s.futile+1, 6)
+	}
+	most := int(min(interestsPerRound, 1+budget.Reserve(n.keepingBudget())/256)) // the list may have to fit in the reserve
+	var largest []broker.InterestKey
+	var enough bool
+	c.busy = true
+	n.host.Spawn(func() { largest, enough = c.holdings.Largest(room, most) }, func() {
+		if s.unsure = len(largest) > 0 && (c.sampled || !enough); n.term == t {
+			n.stopSparing(largest)
+		}
 	})
 }
 
-func (n *Node) stopSparing(interests []broker.Interest) {
-	n.term.sweep.hurryIf(true)
-	n.enqueue(sender{numbers: 1}, broker.AppendStopSparing(nil, interests...))
+// stopSparing gives up some interests, or all if none is given. The round ends once that is applied.
+func (n *Node) stopSparing(interests []broker.InterestKey) {
+	t, some := n.term, interests[:min(len(interests), interestsPerCommand)]
+	t.sparer.rest = nil
+	t.sweep.hurryIf(true)
+	n.commit(sender{numbers: 1}, broker.AppendStopSparing(nil, some...), func(_ wire.Commit, err error) {
+		if t.sparer.rest = interests[len(some):]; err != nil || len(t.sparer.rest) == 0 {
+			t.sparer.census, t.sparer.rest = nil, nil
+		}
+	})
 }

@@ -191,18 +191,51 @@ func TestTheLargestInterestsAreGivenUpAndNoOthers(t *testing.T) {
 	}
 }
 
-func TestTooManyLargeInterestsDoNotDefeatTheLimit(t *testing.T) {
-	r := newSparingRig(t, false)
-	const meters = 2 * selectiveRounds * interestsPerRound
-	for i := range meters {
-		r.issue(follower{name: fmt.Sprint("m", i), prefix: fmt.Sprint("firmware/", i, "/"), gateway: true})
+func TestSmallInterestsOutlastAnyNumberOfLargerOnes(t *testing.T) {
+	for _, c := range []struct{ holders, records, size int }{{20, 24, 8000}, {100, 4, 8000}, {800, 1, 5000}, {4500, 1, 600}} {
+		t.Run(fmt.Sprint(c.holders), func(t *testing.T) {
+			t.Parallel()
+			r, commands := newSparingRig(t, false), map[string]wire.Commit{}
+			for i := range c.holders {
+				r.issue(follower{name: fmt.Sprint("m", i), prefix: fmt.Sprint("firmware/", i, "/"), gateway: true})
+				if topic := fmt.Sprint("commands/s", i, "/"); i%(c.holders/20) == 0 {
+					r.issue(follower{name: fmt.Sprint("s", i), prefix: topic, gateway: true})
+					commands[topic] = r.store(topic, 300)
+				}
+				for range c.records {
+					r.store(fmt.Sprint("firmware/", i, "/"), c.size)
+				}
+			}
+			r.limit(broker.Limits{MaxBytes: sparingLimit})
+			r.pass(6 * sparingPatience)
+			r.expectWithinLimit()
+			for topic, command := range commands {
+				expect(t, topic+" is retained", r.retains(topic, command), true)
+			}
+		})
 	}
-	for i := range meters {
-		r.store(fmt.Sprint("firmware/", i, "/"), 6000)
+}
+
+func TestACensusOfPartOfTheLogFindsTheLargestHolder(t *testing.T) {
+	r := newSparingRig(t, false)
+	r.issue(follower{name: "room", prefix: "reports/", gateway: true})
+	for range 2000 {
+		r.store("commands/7", 10)
+		r.store("reports/1", 2000)
 	}
 	r.limit(broker.Limits{MaxBytes: sparingLimit})
-	r.pass((selectiveRounds + 3) * sparingPatience)
-	r.expectWithinLimit()
+	r.pass(2 * time.Second)
+	whole, part := newCensus(&r.node.applied.keeping, 12345), newCensus(&r.node.applied.keeping, 12345)
+	part.most = 1 << 20
+	r.node.count(whole)
+	r.node.count(part)
+	r.pass(time.Second)
+	expect(t, "both are done, and one is a sample", whole.done() && part.done() && part.sampled && !whole.sampled, true)
+	if exact, estimate := whole.holdings.Bytes(), part.holdings.Bytes(); exact < 2<<20 || estimate < exact*3/4 || estimate > exact*5/4 {
+		t.Errorf("%d bytes are estimated at %d", exact, estimate)
+	}
+	largest, _ := part.holdings.Largest(sparingLimit/4, 10)
+	expect(t, "the largest", fmt.Sprint(largest), fmt.Sprint([]broker.InterestKey{broker.Interest{Text: "reports/"}.Key()}))
 }
 
 func TestAnAgeLimitTakesASparedCommand(t *testing.T) {

@@ -25,24 +25,24 @@ func AppendKeep(dst []byte, s *logread.Remains) []byte {
 
 // The command that stops sparing is from format 7 on, where it is empty. From format 8 on it may list interests.
 //
-//	| (is a filter 1 | length 1 | text) for each interest |
+//	| key 8 for each interest |
 const kindStopSparing = wire.KindBroker + 100
 
 // AppendStopSparing appends the command that lets the size limit take gateways' unread records too, of those
 // that precede it. With interests, it takes only the records that are spared for no other.
-func AppendStopSparing(dst []byte, interests ...Interest) []byte {
+func AppendStopSparing(dst []byte, interests ...InterestKey) []byte {
 	var body []byte
-	for _, interest := range interests {
-		body = wire.AppendText(append(body, wire.Flag(interest.IsFilter, 1)), interest.Text)
+	for _, key := range interests {
+		body = wire.AppendU64(body, key)
 	}
 	return (&wire.Command{Kind: kindStopSparing, Body: body}).Append(dst)
 }
 
 func (b *Broker) giveUp(body []byte) error {
-	var interests []Interest
+	var interests []InterestKey
 	c := wire.NewCursor(body)
-	for c.Len() > 0 {
-		interests = append(interests, Interest{IsFilter: c.U8() != 0, Text: string(c.Text())})
+	for c.Len() >= 8 {
+		interests = append(interests, InterestKey(c.U64()))
 	}
 	if err := c.Finish("a list of interests"); err != nil {
 		b.entry.Malformed++
@@ -52,9 +52,9 @@ func (b *Broker) giveUp(body []byte) error {
 	return nil
 }
 
-// LargestInterests is topiclog.State.LargestInterests.
-func (b *Broker) LargestInterests(samples []SparedSample, room int64, most int, first bool) []Interest {
-	return b.topicLog.LargestInterests(samples, room, most, first)
+// CountSpared is topiclog.State.CountSpared.
+func (b *Broker) CountSpared(h *Holdings, records []byte, through wire.Commit, weight float64) {
+	b.topicLog.CountSpared(h, records, through, weight)
 }
 
 // UnsparedFor is topiclog.State.UnsparedFor.

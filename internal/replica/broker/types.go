@@ -55,7 +55,9 @@ type (
 	Consumer      = topiclog.Consumer
 	ConsumerPage  = topiclog.ConsumerPage
 	Follower      = topiclog.Follower
+	Holdings      = topiclog.Holdings
 	Interest      = topiclog.Interest
+	InterestKey   = topiclog.InterestKey
 	Keeping       = topiclog.Keeping
 	Lag           = topiclog.Lag
 	MadeName      = topiclog.MadeName
@@ -64,7 +66,6 @@ type (
 	RegisterMark  = topiclog.RegisterMark
 	Remaining     = topiclog.Remaining
 	RestoreReview = topiclog.RestoreReview
-	SparedSample  = topiclog.SparedSample
 	Topic         = topiclog.Topic
 	Use           = topiclog.Use
 )

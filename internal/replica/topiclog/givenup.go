@@ -1,10 +1,10 @@
 package topiclog
 
 import (
-	"cmp"
 	"maps"
 	"slices"
-	"strings"
+
+	"github.com/zeebo/xxh3"
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/rule"
@@ -21,30 +21,33 @@ type Interest struct {
 	IsFilter bool
 }
 
-func compareInterests(a, b Interest) int {
-	return cmp.Or(strings.Compare(a.Text, b.Text), cmp.Compare(wire.Flag(a.IsFilter, 1), wire.Flag(b.IsFilter, 1)))
+// An InterestKey stands for an Interest in the log and the state.
+type InterestKey uint64
+
+// Key returns a hash of the interest.
+func (i Interest) Key() InterestKey {
+	return InterestKey(xxh3.HashStringSeed(i.Text, uint64(wire.Flag(i.IsFilter, 1))))
 }
 
-// maxGivenUp bounds the interests that are given up at one time. A command's further ones are ignored.
-const maxGivenUp = 4096
+// maxGivenUp bounds the interests that are given up at one time. A command that would pass it ends all earlier ones.
+const maxGivenUp = 1 << 19
 
 // givenUp says which interests the size limit no longer spares.
 type givenUp struct {
 	// through has the last commit number that is given up, until the limit has passed it. The map is replaced, never changed.
-	through map[Interest]wire.Commit
+	through map[InterestKey]wire.Commit
 	// passes is how many must still end before the sweep has been over every topic since the last command.
 	passes uint64
 }
 
 // GiveUp lets the size limit take the records so far that are spared only for these interests.
-func (st *State) GiveUp(interests []Interest) {
-	g := &st.release.givenUp
-	through := make(map[Interest]wire.Commit, len(g.through)+len(interests))
-	maps.Copy(through, g.through)
-	for _, interest := range interests {
-		if _, known := through[interest]; known || len(through) < maxGivenUp {
-			through[interest] = st.entry.At
-		}
+func (st *State) GiveUp(interests []InterestKey) {
+	g, through := &st.release.givenUp, map[InterestKey]wire.Commit{}
+	if len(g.through)+len(interests) <= maxGivenUp {
+		maps.Copy(through, g.through)
+	}
+	for _, key := range interests {
+		through[key] = st.entry.At
 	}
 	g.through, g.passes = through, 2
 	st.entry.Fold(uint64(st.entry.At), uint64(len(through)))
@@ -58,7 +61,7 @@ func (g *givenUp) passed(cut wire.Commit) {
 	for _, through := range g.through {
 		if through <= cut {
 			g.through = maps.Clone(g.through)
-			maps.DeleteFunc(g.through, func(_ Interest, through wire.Commit) bool { return through <= cut })
+			maps.DeleteFunc(g.through, func(_ InterestKey, through wire.Commit) bool { return through <= cut })
 			return
 		}
 	}
@@ -66,55 +69,15 @@ func (g *givenUp) passed(cut wire.Commit) {
 
 // UnsparedFor returns the commit number through which the size limit spares nothing for an interest.
 func (st *State) UnsparedFor(interest Interest) wire.Commit {
-	return max(st.release.sparing.from, st.release.givenUp.through[interest])
-}
-
-// A SparedSample is a record that stands for so many bytes of those that are like it.
-type SparedSample struct {
-	Topic  []byte
-	Commit wire.Commit
-	Bytes  int64
-}
-
-// LargestInterests returns those to give up, largest first, so that the spared records fit in room. It returns
-// at least one if any sample is spared, and at most so many. A first round leaves those that are under an eighth of
-// the largest: a few small records that a sample happens to fall on seem to be a sixteenth of the log.
-func (st *State) LargestInterests(samples []SparedSample, room int64, most int, first bool) (chosen []Interest) {
-	held := map[Interest][]int{} // places in samples
-	holders := make([]int, len(samples))
-	size := map[Interest]int64{}
-	var total int64
-	for i, s := range samples {
-		for interest, read := range st.interestsIn(s.Topic, s.Commit) {
-			places := held[interest]
-			if max(read, st.UnsparedFor(interest)) < s.Commit && (len(places) == 0 || places[len(places)-1] != i) {
-				held[interest], size[interest] = append(places, i), size[interest]+s.Bytes
-				holders[i]++
-			}
-		}
-		if holders[i] > 0 {
-			total += s.Bytes
-		}
+	if len(st.release.givenUp.through) == 0 {
+		return st.release.sparing.from
 	}
-	room = min(room, total-1)
-	// Of two that hold the same records, the wider goes first.
-	for _, interest := range slices.SortedFunc(maps.Keys(size), func(a, b Interest) int { return cmp.Or(cmp.Compare(size[b], size[a]), compareInterests(a, b)) }) {
-		if total <= room || len(chosen) == most || first && len(chosen) > 0 && size[interest] < size[chosen[0]]/8 {
-			break
-		}
-		chosen = append(chosen, interest)
-		for _, i := range held[interest] {
-			if holders[i]--; holders[i] == 0 {
-				total -= samples[i].Bytes
-			}
-		}
-	}
-	return chosen
+	return max(st.release.sparing.from, st.release.givenUp.through[interest.Key()])
 }
 
 // GivenUpSection is loaded after ReleaseSection, and is left out if nothing is given up.
 //
-//	| passes | count | (text | is a filter | through) for each interest, in order |
+//	| passes | count | (key 8 | through) for each interest, in order |
 var GivenUpSection = checkpoint.Section[*State]{
 	Name: "given up", Since: rule.LargestInterestsGoFirst,
 	Capture: func(st *State) checkpoint.Image {
@@ -124,18 +87,17 @@ var GivenUpSection = checkpoint.Section[*State]{
 		}
 		return checkpoint.Image{Write: func(e *flat.Encoder) {
 			e.Uints(g.passes, uint64(len(g.through)))
-			for _, interest := range slices.SortedFunc(maps.Keys(g.through), compareInterests) {
-				e.Bytes([]byte(interest.Text))
-				e.Bool(interest.IsFilter)
-				e.Uint(uint64(g.through[interest]))
+			for _, key := range slices.Sorted(maps.Keys(g.through)) {
+				e.Word(uint64(key))
+				e.Uint(uint64(g.through[key]))
 			}
 		}}
 	},
 	Load: func(st *State, d *flat.Decoder) {
-		g := givenUp{passes: d.AtMost("the passes to come", 2), through: map[Interest]wire.Commit{}}
+		g := givenUp{passes: d.AtMost("the passes to come", 2), through: map[InterestKey]wire.Commit{}}
 		for range d.List("interests", maxGivenUp) {
-			interest := Interest{string(checkpoint.Text(d)), d.Bool()}
-			g.through[interest] = wire.Commit(d.AtMost("the last record given up", uint64(st.entry.Commit)))
+			key := InterestKey(d.Word())
+			g.through[key] = wire.Commit(d.AtMost("the last record given up", uint64(st.entry.Commit)))
 		}
 		st.release.givenUp = g
 	},

@@ -130,6 +130,15 @@ func (k *Keeping) Behind(commit wire.Commit) int64 {
 	return int64(k.bytes - k.log.before(commit).bytes)
 }
 
+// MarkAfter returns the next commit number at which Behind changes, or the highest of all if there is none.
+func (k *Keeping) MarkAfter(commit wire.Commit) wire.Commit {
+	marks := k.log.marks
+	if i := sort.Search(len(marks), func(i int) bool { return marks[i].commit > commit }); i < len(marks) {
+		return marks[i].commit
+	}
+	return none
+}
+
 // TimeFor returns how long the log would take to grow by so many bytes, at the rate that it has had since a commit number.
 func (k *Keeping) TimeFor(bytes int64, since wire.Commit) time.Duration {
 	from := k.log.before(since)

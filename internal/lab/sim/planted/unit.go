@@ -12,14 +12,14 @@ var unitBugs = map[bug][]string{
 		"lab/sim", "TestTheClockOfASalvagesMachine"),
 	{"history: two restores of one copy draw the same packet ids", "internal/proto/wire/mqttoutbox.go", "+spread%lostDraws", ""}: unitTest(
 		"replica/broker", "TestAfterFormat7HistoriesOfOneCopy"),
-	{"size limit: the smallest interests go first", "internal/replica/topiclog/givenup.go", "cmp.Compare(size[b], size[a])", "cmp.Compare(size[a], size[b])"}: unitTest(
+	{"size limit: the smallest interests go first", "internal/replica/topiclog/holdings.go", "cmp.Compare(h.bySum[b].bytes, h.bySum[a].bytes)", "cmp.Compare(h.bySum[a].bytes, h.bySum[b].bytes)"}: unitTest(
 		"replica", "TestTheLargestInterestsAreGivenUp"),
 	{"size limit: a checkpoint forgets which interests are given up", "internal/replica/topiclog/givenup.go", "st.release.givenUp = g", "_ = g"}: unitTest(
 		"replica/broker", "TestAFilterThatIsGivenUp"),
 	{"size limit: a pause counts towards giving up", "internal/replica/sparer.go", "min(now-s.looked, keepPause)", "now - s.looked"}: unitTest(
 		"replica", "TestAPauseIsNotTaken"),
-	{"size limit: interests are given up one by one for ever", "internal/replica/sparer.go", "t.sparer.rounds < selectiveRounds && ", ""}: unitTest(
-		"replica", "TestTooManyLargeInterests"),
+	{"size limit: giving up does not stop once the rest fits", "internal/replica/topiclog/holdings.go", "int64(left) <= room || ", ""}: unitTest(
+		"replica", "TestSmallInterestsOutlast"),
 
 	{"in place: the quick way takes a queued protection", "session/oneoff.go", "m.protection == queued || ", ""}:                                          quickWayTest,
 	{"in place: the quick way leaves pieces of replies", "session/oneoff.go", "m.hasPieces() || ", ""}:                                                    quickWayTest,
