@@ -8,9 +8,6 @@ Seed 840040749 at `78469861` is an ordinary one that does. Two replicas lost 60%
 - Its log was the oldest of the five, so it could not win. It stood three times, and the last candidacy lasted 0.66 s.
 - Not built: a replica should not count as able to lead while fewer than a quorum of those in reach have logs as old as its own. That changes every election, so it needs the forced runs of that page again.
 
-In seed 840129734 at `aa791f6d` a new lineup never takes over. One of its replicas gets two or three entries in each try, and then "op N is not on this disk". It tries every 0.4 s, so it copies about 7 entries a second while the log grows by 17.
-The run has a size limit on retention, and disks that were wiped or put back. The old replicas go on committing. The cause is not traced.
-
 Seed 840137330 at `aa791f6d` never commits a command of its own set-up. Sites are lost from the start of a run, and that ends only after the set-up, so the trace has faults for all of its two minutes. We take it for a mistake of the harness, which demands progress before it has healed anything. It is not mended.
 
 ## A fence that only the candidate has

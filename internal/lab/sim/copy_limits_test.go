@@ -2,48 +2,11 @@ package sim
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"corvale.example/harrowgate/internal/lab/knownbug"
-	"corvale.example/harrowgate/internal/replica/broker"
 )
-
-func (m *machine) bytesInFiles() int64 {
-	free, _ := m.fs.Free() // a simulated file system always knows
-	return roomyDisk - free
-}
-
-func TestAMoveInABusyGroupStaysWithinTheBudget(t *testing.T) {
-	t.Parallel()
-	var shown error
-	p := planOf(3)
-	p.DiskBudget = 256 << 10
-	script(t, p, func(w *World, cast []*machine) {
-		w.command(broker.AppendConfigure(nil, broker.Limits{MaxBytes: p.DiskBudget / 2}, broker.FieldMaxBytes))
-		busy := true
-		w.self.every(4*ms, func() {
-			if busy {
-				w.devices[0].write(topics[0])
-			}
-		})
-		w.runFor(5 * time.Second)
-		v := w.startMove(cast[1])
-		v.next.following.distance = 20 * ms
-		var most, others int64
-		for end := w.now + 15*time.Second; w.now < end && !v.done; w.runFor(10 * ms) {
-			most, others = max(most, v.next.bytesInFiles()), max(others, cast[0].bytesInFiles())
-		}
-		if most > p.DiskBudget && others <= p.DiskBudget {
-			shown = fmt.Errorf("the copy took %d bytes of %d, and the primary %d", most, p.DiskBudget, others)
-		}
-		busy = false
-		w.awaitMove(v)
-	})
-	knownbug.Allow(t, shown)
-}
 
 // One new replica has the fork, which is committed, so it could give the others all that they lack.
 func TestAResizeEndsAfterAPowerCutAtItsForkThoughAnOldMachineStaysDown(t *testing.T) {

@@ -1,11 +1,9 @@
 package moving
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"time"
 
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -22,18 +20,15 @@ func (f *Follower) catchUp(ctx context.Context, state State) (err error) {
 		f.paced = false
 	}()
 	// The source holds all that follows its checkpoint, also what is no longer retained. It may have no checkpoint yet.
-	if f.held.Head.Op < state.Checkpoint && (f.held.Head.Op+1 < state.Keep || f.held.Head.Op == 0) {
+	if f.held.Head.Op < state.Checkpoint && (f.held.Head.Op+1 < state.Keep || f.held.Head.Op == 0) || f.isCrowded(&state) {
 		err = f.copyCheckpoint(ctx)
 	}
 	if err == nil {
-		err = f.copyHistory(ctx, state.Keep)
-	}
-	if err == nil {
-		state, err = f.copyTail(ctx, f.store)
+		state, err = f.copyLog(ctx, state.Keep)
 	}
 	if err == nil && state.Checkpoint > f.held.Checkpoint.Op {
 		if err = f.copyCheckpoint(ctx); err == nil {
-			state, err = f.copyTail(ctx, f.store)
+			state, err = f.copyLog(ctx, state.Keep)
 		}
 	}
 	if err != nil {
@@ -53,6 +48,14 @@ func (f *Follower) catchUp(ctx context.Context, state State) (err error) {
 	}
 	f.held.Meta = meta
 	return errors.Join(f.Disk.SaveMeta(meta), f.Disk.Trim(meta.Keep))
+}
+
+// copyLog follows any checkpoint, since one that was beyond the head has left a hole.
+func (f *Follower) copyLog(ctx context.Context, keep vsr.Op) (State, error) {
+	if err := f.copyHistory(ctx, keep); err != nil {
+		return State{}, err
+	}
+	return f.copyTail(ctx, f.store)
 }
 
 // copyCheckpoint takes the source's newest. If that is beyond the head, the entries between are left to copyHistory.
@@ -80,11 +83,7 @@ func (f *Follower) copyCheckpoint(ctx context.Context) error {
 }
 
 func (f *Follower) installCheckpoint() error {
-	var state bytes.Buffer
-	at, err := f.Disk.ReadReceived(func(r io.Reader) error {
-		_, err := state.ReadFrom(r)
-		return err
-	})
+	at, err := f.Disk.ReadReceived(nil)
 	switch {
 	case errors.Is(err, vsr.ErrMissing):
 		return setback{err}
@@ -94,7 +93,7 @@ func (f *Follower) installCheckpoint() error {
 		if own, err := f.Disk.Read(at.Op, 1); err == nil && own[0].Sum != at.Sum {
 			return otherHistory(at.Op)
 		}
-		err = f.Disk.WriteCheckpoint(at, &state)
+		err = f.Disk.AdoptReceived()
 	default:
 		f.held.Head, err = at, f.Disk.InstallCheckpoint()
 	}
@@ -120,6 +119,8 @@ func (f *Follower) copyHistory(ctx context.Context, keep vsr.Op) error {
 			f.lacks(1 + last + 1 - first + state.Applied - min(state.Applied, f.held.Head.Op))
 			if errors.Is(err, vsr.ErrMissing) {
 				err = otherHistory(entries[0].Op)
+			} else if err == nil {
+				err = f.makeRoom(&state)
 			}
 			return state.Keep <= first && first <= last, err
 		})
@@ -132,10 +133,14 @@ func (f *Follower) copyHistory(ctx context.Context, keep vsr.Op) error {
 }
 
 // An appender adds entries after the head, perhaps not all, and returns the new head.
-type appender func([]vsr.Entry) (vsr.Header, error)
+type appender func(entries []vsr.Entry, source *State) (vsr.Header, error)
 
-func (f *Follower) store(entries []vsr.Entry) (vsr.Header, error) {
-	return entries[len(entries)-1].Header, f.Disk.Append(entries)
+func (f *Follower) store(entries []vsr.Entry, source *State) (vsr.Header, error) {
+	err := f.Disk.Append(entries)
+	if err == nil {
+		err = f.makeRoom(source)
+	}
+	return entries[len(entries)-1].Header, err
 }
 
 // copyTail appends entries until it has all that the source had applied a moment ago.
@@ -147,11 +152,12 @@ func (f *Follower) copyTail(ctx context.Context, add appender) (State, error) {
 		case err != nil:
 			return state, err
 		case f.held.Head.Op < state.Applied:
-		case f.held.Head.Op == before:
-			return state, f.checkHead(ctx, state)
-		default:
-			return state, nil
+			continue
 		}
+		if f.failed = 0; f.held.Head.Op == before {
+			err = f.checkHead(ctx, state)
+		}
+		return state, err
 	}
 }
 
@@ -195,7 +201,7 @@ func (f *Follower) extend(entries []vsr.Entry, state State, add appender) (more 
 		}
 		head = e.Header
 	}
-	f.held.Head, err = add(entries)
+	f.held.Head, err = add(entries, &state)
 	if f.linked = true; err != nil || f.held.Head != head || head.Op >= state.Applied {
 		return false, err
 	}

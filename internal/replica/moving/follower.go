@@ -74,7 +74,8 @@ type Follower struct {
 	QuietRate int64
 	Book      Book // of the sources
 	Clock     Clock
-	Disk      vsr.Disk
+	Disk      Disk
+	Budget    int64 // of that disk
 	// Dial connects to the source at an address, as a follower.
 	Dial func(ctx context.Context, replica int, address string) (net.Conn, error)
 	// Tell is given a phrase whenever there is news, such as "copying the log".
@@ -89,6 +90,8 @@ type Follower struct {
 	turned  time.Time // when it last took another source
 	primary int
 	away    vsr.Set   // by the last answer from a source with a primary, if it Roams and no connection has failed since
+	failed  vsr.Set   // the sources that have not given a piece, since it was last level
+	trimmed vsr.Op    // the disk holds nothing before this
 	linked  bool      // it has appended entries, so its log is of the sources' history
 	paced   bool      // this try has copied some of a checkpoint
 	hurry   int       // how often the pace of checkpoints has been doubled
@@ -135,7 +138,7 @@ func (f *Follower) Follow(ctx context.Context, node Node) error {
 	refused := 0 // requests in a row, for entries that their sources have released
 	return f.repeat(ctx, node, func() (time.Duration, error) {
 		f.held.Head, _ = node.Inherit(nil)
-		state, err := f.copyTail(ctx, func(entries []vsr.Entry) (vsr.Header, error) {
+		state, err := f.copyTail(ctx, func(entries []vsr.Entry, _ *State) (vsr.Header, error) {
 			refused = 0
 			return f.feed(ctx, node, entries)
 		})
@@ -238,11 +241,17 @@ func (f *Follower) nextSource() {
 // reviewSource leaves one that has become the primary, and returns to the follower's home when
 // it can. Otherwise a few changes of primary would leave all of a group's followers on one backup.
 // In haste even the primary will do, so that no majority of a new lineup waits for the fork at one source.
+//
+// It never leaves a source that gives pieces for one that has failed to, since the log would grow faster than it copied.
 func (f *Follower) reviewSource(primary int) {
 	switch {
 	case f.source == primary && !f.haste.on:
-		f.nextSource()
-	case !f.Roams && (primary != f.Home || f.haste.on) && f.Clock.Now().Sub(f.turned) > returnAfter:
+		for i := 1; i < len(f.peers) && f.source == primary; i++ {
+			if backup := (primary + i) % len(f.peers); !(f.failed | f.away).Has(backup) {
+				f.source, f.turned = backup, f.Clock.Now()
+			}
+		}
+	case !f.Roams && !f.failed.Has(f.Home) && (primary != f.Home || f.haste.on) && f.Clock.Now().Sub(f.turned) > returnAfter:
 		f.source = f.Home
 	}
 }

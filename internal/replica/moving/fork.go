@@ -14,8 +14,6 @@ const (
 	pollPause = 5 * time.Millisecond
 	// closeEnough is the time that a node usually needs to store and apply what it has just been given. It is also the least time between offers.
 	closeEnough = 50 * time.Millisecond
-	// mostLag is how long a node may take to reach what the primary had at its last offer. Writes would wait as long at the fork.
-	mostLag = 200 * time.Millisecond
 )
 
 // ErrCalledOff stops a replica of a lineup that will never take over, or that has been replaced in its turn.
@@ -30,8 +28,8 @@ type Fork struct {
 	DialPeer func(ctx context.Context, replica int) (net.Conn, error)
 
 	offered time.Time
-	wanted  vsr.Op // the primary had applied this much then, or 0 if it did not answer
-	peer    int    // the last that was asked
+	lag     lag
+	peer    int // the last that was asked
 }
 
 func (*Fork) sign(*request) {}
@@ -98,7 +96,7 @@ func (k *Fork) reached(node Node) error {
 func (k *Fork) pursue(ctx context.Context, f *Follower, node Node) (time.Duration, error) {
 	_, done := node.Inherit(nil)
 	since := f.Clock.Now().Sub(k.offered)
-	if err := k.reached(node); err != nil || since < closeEnough || done < k.wanted && since < mostLag {
+	if err := k.reached(node); err != nil || since < closeEnough || done < k.lag.wanted && since < mostLag {
 		return pollPause, err
 	}
 	k.offered = f.Clock.Now()
@@ -106,12 +104,12 @@ func (k *Fork) pursue(ctx context.Context, f *Follower, node Node) (time.Duratio
 		f.nextSource() // this one may be cut off from a primary that has logged the fork
 		return pollPause, nil
 	}
-	if f.held.Head.Op < k.wanted {
+	if f.held.Head.Op < k.lag.judge(k.offered, done) {
 		f.nextSource() // this one is behind the primary, as it is when its disk is full
 	}
 	offer := node.Offer()
 	offer.Since = k.Since
-	if k.wanted == 0 || done < k.wanted {
+	if !k.lag.close {
 		offer.Lacks = "is catching up"
 	}
 	f.haste.on = f.haste.on || offer.Lacks == ""
@@ -119,7 +117,8 @@ func (k *Fork) pursue(ctx context.Context, f *Follower, node Node) (time.Duratio
 	if a.Ended {
 		f.source, f.turned = f.primary, f.Clock.Now() // it has the fork
 	}
-	if k.offered, k.wanted = f.Clock.Now(), a.Applied; isSetback(err) {
+	k.offered = f.Clock.Now()
+	if k.lag.aim(k.offered, a.Applied); isSetback(err) {
 		f.Tell("waiting: " + err.Error())
 		return 0, nil
 	}

@@ -137,9 +137,12 @@ func (d *newDisk) ReceiveCheckpoint(c vsr.Chunk) (err error) {
 
 func (d *newDisk) ReadReceived(func(io.Reader) error) (vsr.Header, error) { return d.received, nil }
 
+func (*newDisk) AdoptReceived() error      { return nil }
+func (*newDisk) MakeRoom(_, _ int64) error { return nil }
+func (*newDisk) Used() int64               { return 0 }
+
 func (*newDisk) Hole(_, _ vsr.Op) (first, last vsr.Op, found bool) { return 0, 0, false }
 func (*newDisk) Read(vsr.Op, int) ([]vsr.Entry, error)             { return nil, vsr.ErrMissing }
-func (*newDisk) WriteCheckpoint(vsr.Header, io.WriterTo) error     { return nil }
 func (*newDisk) InstallCheckpoint() error                          { return nil }
 func (*newDisk) SaveMeta(vsr.Meta) error                           { return nil }
 func (*newDisk) Provisional() bool                                 { return false }

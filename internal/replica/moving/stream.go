@@ -39,6 +39,7 @@ func (f *Follower) stream(ctx context.Context, first request, take taker) (State
 			a, err = f.receive(source)
 		}
 	}
+	f.failed |= 1 << source
 	f.nextSource()
 	return a.State, err
 }

@@ -104,6 +104,7 @@ func (t *Tap) entries(ctx context.Context, from, through vsr.Op, withArchived bo
 			return err
 		}
 	}
+	f.failed = 0
 	return nil
 }
 

@@ -17,10 +17,11 @@ import (
 )
 
 // newFollower returns one that copies from the replicas of a book. The caller sets its Dial.
-func (s *server) newFollower(disk vsr.Disk, goal moving.Goal, sources moving.Book, rate config.Size) *moving.Follower {
+func (s *server) newFollower(disk moving.Disk, goal moving.Goal, sources moving.Book, rate config.Size) *moving.Follower {
 	var told time.Time
 	return &moving.Follower{
-		Goal: goal, Lineup: s.lineup(), Home: s.config.Index % sources.Len(), Rate: int64(rate), Book: sources, Disk: disk, Clock: moving.SystemClock{},
+		Goal: goal, Lineup: s.lineup(), Home: s.config.Index % sources.Len(), Rate: int64(rate), Book: sources, Clock: moving.SystemClock{},
+		Disk: disk, Budget: int64(s.config.DiskBudget),
 		Tell: func(doing string) {
 			s.opening.moving.Store(&doing)
 			if time.Since(told) > progressEvery {

@@ -23,7 +23,7 @@ import (
 const moverRoute = 255
 
 // mover returns the follower of a replica whose node.toml says that it is moving here, or nil.
-func (s *server) mover(disk vsr.Disk, found vsr.Recovered) *moving.Follower {
+func (s *server) mover(disk moving.Disk, found vsr.Recovered) *moving.Follower {
 	own := s.config.Residence()
 	if own.Since <= s.book.Residence(s.config.Index).Since || s.config.Moved.CopyRate == 0 || found.Meta.Whole && !s.onEarlierData() {
 		return nil

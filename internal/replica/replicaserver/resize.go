@@ -30,7 +30,7 @@ func (s *server) lineup() vsr.Lineup { return vsr.Lineup(s.config.Credential.Lin
 
 // heir returns the follower of a replica that may have yet to reach the fork which begins its lineup, or nil.
 // It is late if a peer shows that the lineup has had a primary, from which it can get the log.
-func (s *server) heir(ctx context.Context, disk vsr.Disk, found vsr.Recovered) (f *moving.Follower, late bool, _ error) {
+func (s *server) heir(ctx context.Context, disk moving.Disk, found vsr.Recovered) (f *moving.Follower, late bool, _ error) {
 	forked := s.config.Forked
 	if forked == nil || !moving.MayBeACopy(disk, found, s.lineup()) {
 		return nil, false, nil

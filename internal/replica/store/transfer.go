@@ -95,7 +95,7 @@ func (s *Store) startIncoming(c vsr.Chunk) error {
 	return nil
 }
 
-// ReadReceived implements vsr.Disk. It verifies the whole file before it calls load.
+// ReadReceived implements vsr.Disk. It verifies the whole file before it calls load, which may be nil.
 func (s *Store) ReadReceived(load func(io.Reader) error) (vsr.Header, error) {
 	in := s.incoming
 	if in == nil || in.end() != in.total {
@@ -116,7 +116,7 @@ func (s *Store) ReadReceived(load func(io.Reader) error) (vsr.Header, error) {
 	if errors.As(err, new(*versionError)) || errors.As(err, new(*clusterError)) {
 		err = fmt.Errorf("%w, so a usable one is %w", err, vsr.ErrMissing)
 	}
-	if err == nil {
+	if err == nil && load != nil {
 		_, err = read(load)
 	}
 	if err != nil {
@@ -126,6 +126,23 @@ func (s *Store) ReadReceived(load func(io.Reader) error) (vsr.Header, error) {
 	defer s.publishing.Unlock()
 	s.received, s.overflow = &checkpoint{at: at, size: in.total}, overflow
 	return at, nil
+}
+
+// AdoptReceived makes the received file the checkpoint, for a log that has its entry.
+func (s *Store) AdoptReceived() error {
+	return s.change("adopting a checkpoint", func() error {
+		s.publishing.Lock()
+		defer s.publishing.Unlock()
+		c := s.received
+		s.received = nil
+		if c == nil || c.at.Op > s.headOp() {
+			return errors.New("none has been received whose entry is in the log")
+		}
+		if err := s.storeOverflow(); err != nil {
+			return err
+		}
+		return s.publish(incomingName, *c)
+	})
 }
 
 // InstallCheckpoint implements vsr.Disk.

@@ -4,6 +4,14 @@ package main
 var unitBugs = map[bug][]string{
 	{"move: data from an earlier stay keeps its uncommitted end", "internal/replica/moving/follower.go", "if err == nil && f.Leftover {", "if false {"}: unitTest(
 		"lab/sim", "TestMovesBackOntoOldData"),
+	{"move: a copy trims nothing until it is level", "internal/replica/moving/room.go", "keep > f.trimmed {", "false {"}: unitTest(
+		"lab/sim", "TestAMoveInABusyGroup"),
+	{"move: a slow copy keeps its first checkpoint", "internal/replica/moving/room.go", "f.Disk.Used() > f.Budget-f.Budget/4", "false"}: unitTest(
+		"lab/sim", "TestAMoveInABusyGroup"),
+	{"move: a copy leaves the primary for backups that have refused", "internal/replica/moving/follower.go", "!(f.failed | f.away).Has(backup)", "!f.away.Has(backup)"}: unitTest(
+		"lab/sim", "TestAResizeEndsThoughOnlyThePrimary"),
+	{"fork: a replica that keeps its distance is never ready", "internal/replica/moving/lag.go", ">= mostLag+l.extra:", ">= mostLag:"}: unitTest(
+		"lab/sim", "TestAResizeEndsThoughItsNewReplicas"),
 	{"history: a seam has the operator's date", "internal/ops/salvage/gap.go", "if !wire.Format(head.Format).Has(rule.SeamBeginsJump) {", "if true {"}: unitTest(
 		"lab/sim", "TestTheClockOfASalvagesMachine"),
 	{"history: a successor's clock is ahead by its survivor's age", keeperFile, " - wire.BegunJump(log.Skipped)", ""}: unitTest(

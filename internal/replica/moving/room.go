@@ -1,0 +1,37 @@
+package moving
+
+import (
+	"errors"
+
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// A Disk is what a Follower copies to. store.Store describes the methods.
+type Disk interface {
+	vsr.Disk
+	AdoptReceived() error
+	MakeRoom(budget, wantFree int64) error
+	Used() int64
+}
+
+var errCrowded = errors.New("it needs a newer checkpoint to free its disk")
+
+// makeRoom follows each piece that a copy stores. A busy log is copied for as long as its sources take to
+// replace all of it, so the copy drops what they have released, as far as its own checkpoint allows.
+func (f *Follower) makeRoom(source *State) error {
+	if keep := min(source.Keep, f.held.Checkpoint.Op+1); keep > f.trimmed {
+		if err := f.Disk.Trim(keep); err != nil {
+			return err
+		}
+		f.trimmed = keep
+	}
+	if err := f.Disk.MakeRoom(f.Budget, 0); err != nil || !f.isCrowded(source) {
+		return err
+	}
+	return setback{errCrowded}
+}
+
+// isCrowded reports whether the disk is filling with entries that the source's checkpoint would let go.
+func (f *Follower) isCrowded(source *State) bool {
+	return min(source.Keep-min(source.Keep, 1), source.Checkpoint) > f.held.Checkpoint.Op && f.Disk.Used() > f.Budget-f.Budget/4
+}
