@@ -230,6 +230,19 @@ func (c *Consumer) Next(ctx context.Context) (Batch, error) {
 	return batch, nil
 }
 
+// Receiving returns the groups from which part of an answer has arrived within the last period. On a slow link
+// one batch can take minutes, so a program whose call has timed out can tell by this whether the cluster is silent.
+func (c *Consumer) Receiving(period time.Duration) (groups []int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for group := range c.merge.Groups() {
+		if last := c.merge.Core(group).Flowed(); last != 0 && c.now()-last < period {
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}
+
 // await calls begin, and then done after each change until it returns true or an
 // error. Both run with the consumer locked.
 func (c *Consumer) await(ctx context.Context, begin func(), done func() (bool, error)) error {

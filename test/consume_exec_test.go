@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"testing"
 
+	"corvale.example/harrowgate/internal/base/stdio"
 	"corvale.example/harrowgate/internal/lab/local"
 )
 
@@ -92,11 +93,19 @@ func (c *cluster) socketPair() (in, out *os.File) {
 	return in, out
 }
 
-// startAsService starts a command whose two outputs are sockets, and returns its standard output.
+// logToJournal tells a command that its standard output is systemd's journal.
+func (c *cluster) logToJournal(cmd *exec.Cmd) {
+	identity, err := stdio.Identity(cmd.Stdout)
+	c.must(err)
+	cmd.Env = append(cmd.Environ(), "JOURNAL_STREAM="+identity)
+}
+
+// startAsService starts a command as systemd does, with sockets for its outputs, and returns its standard output.
 func (c *cluster) startAsService(cmd *exec.Cmd) *os.File {
 	in, out := c.socketPair()
 	_, notes := c.socketPair()
 	cmd.Stdout, cmd.Stderr = out, notes
+	c.logToJournal(cmd)
 	c.must(cmd.Start(), out.Close())
 	return in
 }
@@ -108,6 +117,7 @@ func (c *cluster) tryService(args ...string) (string, error) {
 	in, out := c.socketPair()
 	notesIn, notesOut := c.socketPair()
 	cmd.Stdout, cmd.Stderr = out, notesOut
+	c.logToJournal(cmd)
 	c.must(cmd.Start(), out.Close(), notesOut.Close())
 	printed, err := io.ReadAll(in)
 	notes, errNotes := io.ReadAll(notesIn)
@@ -237,4 +247,24 @@ func TestExecGoesOnUnderAPipeIfItsCommandPrintsNothingThere(t *testing.T) {
 	}
 	c.command(argv("consume --name moved --discard --exec cat"), "r1")
 	c.command(argv("consume --exec cat"), "r1")
+}
+
+// The test is the program behind the sockets, and drops what it reads. It may itself be a service, whose journal the command inherits.
+func TestExecMovesNoPositionOverOutputThatAProgramReadFromASocketAndLost(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	want, line := c.store("r", 2), c.folderArgs(argv("consume --name n --exec cat")...)
+	for _, inherits := range []bool{false, true} {
+		cmd := exec.CommandContext(c.ctx(), line[0], line[1:]...)
+		in, out := c.socketPair()
+		_, notes := c.socketPair()
+		if cmd.Stdout = notes; inherits {
+			c.logToJournal(cmd)
+		}
+		cmd.Stdout, cmd.Stderr = out, notes
+		c.must(cmd.Start(), out.Close())
+		if _, err := io.Copy(io.Discard, in); err != nil || cmd.Wait() == nil {
+			t.Errorf("consume has succeeded, or the read has failed with %v", err)
+		}
+	}
+	c.expectConsumed("--name n", want...)
 }

@@ -3,9 +3,6 @@ package test
 import (
 	"errors"
 	"fmt"
-	"io"
-	"os/exec"
-	"strings"
 	"testing"
 
 	"corvale.example/harrowgate/internal/lab/knownbug"
@@ -13,23 +10,6 @@ import (
 	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/ops/config"
 )
-
-// The test is the program behind the sockets, and drops what it has read.
-// See journal/bugs/exec-passed-records-left-in-a-pipe.md.
-func TestExecMovesNoPositionOverOutputThatAProgramReadFromASocketAndLost(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
-	c.store("r", 2)
-	line := c.folderArgs(argv("consume --name n --exec cat")...)
-	cmd := exec.CommandContext(c.ctx(), line[0], line[1:]...)
-	_, err := io.Copy(io.Discard, c.startAsService(cmd))
-	c.must(err)
-	_ = cmd.Wait() // a refusal would be right
-	var shown error
-	if again := c.command(argv("consume --name n")); !strings.Contains(again, "r0") {
-		shown = fmt.Errorf("the next run gets %q", again)
-	}
-	knownbug.Allow(t, shown)
-}
 
 func TestKafkaGoIsToldOfALossBelowTheEarliestOffset(t *testing.T) {
 	slow.Skip(t)

@@ -10,10 +10,12 @@
 
 **Cost.** Under Docker, a loader that prints a line, as `psql` does, stops after its first batch until its output is sent to standard error. It stores that batch again at each start until then. The error names the remedy.
 
+**Sockets.** Node.js and ksh make their pipes of sockets, and a program behind two of those lost records in the same way. systemd names its own socket in `$JOURNAL_STREAM`, so now only that one counts as a log, and any other as a pipe. Under another supervisor that collects logs through sockets, a command that prints must use standard error. `TestExecMovesNoPositionOverOutputThatAProgramReadFromASocketAndLost` shows it.
+
 **Rejected:**
 
 - Refuse every pipe unless a flag is given. At the upgrade that stops every `--exec` under Docker or systemd, also those that print nothing.
-- Take a pipe for a log if standard error is a pipe too, and wait only until it has been read. 0.6.0 did that, and `2>&1` or Docker reopened the loss. It remains the rule for two sockets, which is how systemd collects a log.
+- Take a pipe for a log if standard error is a pipe too, and wait only until it has been read. 0.6.0 did that, and `2>&1` or Docker reopened the loss. It stayed the rule for two sockets in 0.7.0, since systemd collects a log in that way.
 - Refuse if `/proc` shows that only standard output is some process's standard input. That was built and undone: runit's logger looks the same.
 - Pass the output on, and fail afterwards. The program would get the batch at each attempt, and one that had ended would kill `consume` before it could say why.
 

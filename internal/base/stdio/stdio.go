@@ -3,6 +3,7 @@ package stdio
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -58,3 +59,16 @@ func IsDevice(out io.Writer) bool { return FileType(out)&fs.ModeCharDevice != 0 
 
 // IsPipe reports whether out leads to another program, through a pipe or a socket.
 func IsPipe(out any) bool { return FileType(out)&(fs.ModeNamedPipe|fs.ModeSocket) != 0 }
+
+// Identity returns an output's device and inode, in the form of systemd's $JOURNAL_STREAM.
+func Identity(out io.Writer) (identity string, err error) {
+	var stat unix.Stat_t
+	err = Control(out, func(fd int) error { return unix.Fstat(fd, &stat) })
+	return fmt.Sprintf("%d:%d", stat.Dev, stat.Ino), err
+}
+
+// IsJournal reports whether out is the stream through which systemd collects this service's log.
+func IsJournal(out io.Writer) bool {
+	identity, err := Identity(out)
+	return err == nil && identity == os.Getenv("JOURNAL_STREAM")
+}

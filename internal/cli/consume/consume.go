@@ -54,7 +54,7 @@ with 0. Otherwise consume fails, and its next run begins with that batch.
 A run may be killed halfway, so the command must leave nothing that spoils the
 next. At Ctrl-C it has --timeout to finish its batch; a second Ctrl-C ends it.
 Put the whole pipeline inside --exec: with --name, a command that prints to a
-pipe fails. Have it print its log to standard error.
+pipe or a socket fails. Have it print its log to standard error.
 
 The cluster may drop what a position has passed. So, unless --discard is given,
 --name is refused if the records go to a pipe or a socket, which does not show
@@ -223,7 +223,7 @@ func (f *follower) printAndMove(cmd *cobra.Command, consumer *client.Consumer, k
 	ctx, stop := context.WithCancel(cmd.Context())
 	kept := make(chan error)
 	go func() {
-		err := keeper.run(ctx)
+		err := keeper.run(cmd.Context(), ctx.Done())
 		stop()
 		kept <- err
 	}()
@@ -242,7 +242,7 @@ func (f *follower) printToCommand(cmd *cobra.Command, consumer *client.Consumer,
 	run := shell.run
 	if f.discard {
 		relayed.out = nil
-	} else if f.cfg.Name != "" && feedsAProgram(shell.stdout, shell.stderr) {
+	} else if f.cfg.Name != "" && feedsAProgram(shell.stdout) {
 		relayed.out, run = nil, shell.runWithoutOutput
 	}
 	runner := &batchRunner{
@@ -301,7 +301,7 @@ func (f *follower) print(ctx context.Context, cmd *cobra.Command, consumer *clie
 		if full || ended || batch.CaughtUp && !f.follow {
 			return nil
 		}
-		if heard.Stopped(batch.Awaited, f.ReachWithin) && !f.follow {
+		if heard.Stopped(consumer, batch.Awaited, f.ReachWithin) && !f.follow {
 			return f.errSilent(batch.Awaited)
 		}
 	}
@@ -335,9 +335,11 @@ func (f *follower) next(ctx context.Context, consumer *client.Consumer, patient 
 	if patient {
 		return consumer.Next(ctx)
 	}
-	ctx, cancel := context.WithTimeout(ctx, f.ReachWithin)
-	defer cancel()
-	batch, err := consumer.Next(ctx)
+	var batch client.Batch
+	err := consuming.UnlessSilent(ctx, consumer, f.ReachWithin, func(ctx context.Context) (err error) {
+		batch, err = consumer.Next(ctx)
+		return err
+	})
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = fmt.Errorf("no answer in %v, so there may be more records: %w", f.ReachWithin, err)
 	}

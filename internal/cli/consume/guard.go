@@ -4,21 +4,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"time"
 
 	"corvale.example/harrowgate/internal/base/stdio"
 )
 
-// feedsAProgram reports whether standard output may lead to the next program of a pipeline. A service manager such as
-// systemd collects both outputs through sockets. A socket for standard output alone is how some shells make a pipe.
-func feedsAProgram(stdout, stderr io.Writer) bool {
-	kind := stdio.FileType(stdout)
-	return kind == fs.ModeNamedPipe || kind == fs.ModeSocket && stdio.FileType(stderr) != fs.ModeSocket
-}
+// feedsAProgram reports whether standard output may lead to the next program of a pipeline.
+// Some shells and runtimes make their pipes of sockets, so only the socket of systemd's journal is known to be a log.
+func feedsAProgram(stdout io.Writer) bool { return stdio.IsPipe(stdout) && !stdio.IsJournal(stdout) }
 
-var errPrintedToPipe = errors.New("the command of --exec printed to a pipe, which does not show whether the program behind it succeeds, " +
+var errPrintedToPipe = errors.New("the command of --exec printed to a pipe or a socket, which does not show whether the program behind it succeeds, " +
 	"so that output was dropped and the records do not count as read; put the whole pipeline inside --exec, " +
 	"or, if that output is only a log, send it to standard error: --exec 'exec >&2; COMMAND'")
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/ops/consuming"
 )
 
 // commitPeriod is how often consume stores a named position while it writes to a file.
@@ -25,9 +26,7 @@ type namedPosition struct {
 // store moves the position. The end of ctx leaves it one more timeout to do that.
 func (p *namedPosition) store(ctx context.Context, cursor client.Cursor) error {
 	for p.consumer != nil && cursor != p.stored {
-		attempt, cancel := context.WithTimeout(context.WithoutCancel(ctx), p.timeout)
-		err := p.consumer.CommitCursor(attempt, cursor)
-		cancel()
+		err := p.call(ctx, func(ctx context.Context) error { return p.consumer.CommitCursor(ctx, cursor) })
 		switch {
 		case err == nil:
 			p.stored = cursor
@@ -40,14 +39,22 @@ func (p *namedPosition) store(ctx context.Context, cursor client.Cursor) error {
 	return nil
 }
 
+// call waits for as long as answers are arriving, since its own lies behind those, or until one timeout after the end of ctx.
+func (p *namedPosition) call(ctx context.Context, call func(context.Context) error) error {
+	return consuming.UnlessSilent(ctx, p.consumer, p.timeout, func(attempt context.Context) error {
+		deadline, _ := attempt.Deadline()
+		attempt, cancel := context.WithDeadline(context.WithoutCancel(attempt), deadline)
+		defer cancel()
+		return call(attempt)
+	})
+}
+
 // flush waits for any group whose commit store did not wait for.
 func (p *namedPosition) flush(ctx context.Context) error {
 	if p.consumer == nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), p.timeout)
-	defer cancel()
-	if err := p.consumer.Flush(ctx); err != nil {
+	if err := p.call(ctx, p.consumer.Flush); err != nil {
 		return fmt.Errorf("store position %s: %w", p.stored, err)
 	}
 	return nil
@@ -68,14 +75,14 @@ func (k *positionKeeper) endBatch(through client.Cursor, _ bool) error {
 
 func (*positionKeeper) due() time.Time { return time.Time{} }
 
-// run stores the position now and then, until ctx ends. After an error the keeper must not be
+// run stores the position now and then, until the reading ends. After an error the keeper must not be
 // used again, since a second sync could succeed for data that is lost.
-func (k *positionKeeper) run(ctx context.Context) error {
+func (k *positionKeeper) run(ctx context.Context, reading <-chan struct{}) error {
 	ticker := time.NewTicker(commitPeriod)
 	defer ticker.Stop()
 	for {
 		select {
-		case <-ctx.Done():
+		case <-reading:
 			return nil
 		case <-ticker.C:
 		}

@@ -17,7 +17,7 @@ const (
 	maxOwed = 1024
 )
 
-// A relayedPosition is the position of --exec. Its command may only pass the records on into a socket,
+// A relayedPosition is the position of --exec. Its command may only pass the records on into the journal's socket,
 // so the position passes a batch once the socket has lost as many bytes as it held when the command ended.
 type relayedPosition struct {
 	position *namedPosition

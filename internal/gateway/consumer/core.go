@@ -197,6 +197,16 @@ func (c *Core) Receive(now time.Duration, track int, frame wire.Frame) {
 // The host need call Poll after it only if it returns true.
 func (c *Core) Arriving(now time.Duration, track int) bool { return c.track(track).arriving(now) }
 
+// Flowed returns when part of an answer last arrived on a connection that reads, or 0.
+func (c *Core) Flowed() (last time.Duration) {
+	for _, l := range c.tracks {
+		if l != nil {
+			last = max(last, l.flowed)
+		}
+	}
+	return last
+}
+
 // Closed reports that a track's present connection has ended, or could not be made.
 func (c *Core) Closed(now time.Duration, track int) { c.track(track).closed(now) }
 

@@ -112,9 +112,12 @@ func (l *track) sendFetch() {
 		return
 	}
 	ahead := uint64(window - 1 - len(l.batches))
+	if l.sizing.outdated() && l.allowed < l.expected && !l.atEnd {
+		l.expected = 0 // nothing more is on its way
+	}
 	if l.expected != 0 {
 		// More is allowed in good time, but not for each batch.
-		if l.allowed < l.expected+ahead/2 && !l.atEnd {
+		if l.allowed < l.expected+ahead/2 && !l.atEnd && !l.sizing.outdated() {
 			if l.allowed < l.expected {
 				l.awaited = l.now
 			}
@@ -131,7 +134,7 @@ func (l *track) sendFetch() {
 		wait = min(wait, briskGap)
 	}
 	m := wire.Fetch{
-		ID: l.newID(), Until: l.until, AtLeast: l.until, Since: l.sinceToAsk(), MaxBytes: l.config.MaxBytes, Wait: uint32(wait.Milliseconds()),
+		ID: l.newID(), Until: l.until, AtLeast: l.until, Since: l.sinceToAsk(), MaxBytes: l.sizing.maxBytes(l.config.MaxBytes), Wait: uint32(wait.Milliseconds()),
 		Ahead: uint8(ahead), Replica: l.config.Replica, Made: l.made, Resumed: l.resumed, Prefix: []byte(l.config.Prefix),
 		Claim: l.config.Claim,
 	}

@@ -49,7 +49,8 @@ func (c *Core) gauge(b *Batch) {
 }
 
 func (c *Core) spanOf(numbers uint64, bytes int) uint64 {
-	return uint64(min(float64(numbers)*float64(c.tracks[0].config.StretchBytes)/float64(bytes), 1<<60))
+	first := c.tracks[0]
+	return uint64(min(float64(numbers)*float64(max(1, first.config.StretchBytes>>first.sizing.halvings))/float64(bytes), 1<<60))
 }
 
 func (c *Core) spreadIfBehind(now time.Duration) {
@@ -65,6 +66,7 @@ func (c *Core) spreadIfBehind(now time.Duration) {
 			c.tracks[i] = &track{config: config, reading: reading{started: true, placed: true}}
 			c.tracks[i].rest()
 		}
+		c.tracks[i].sizing.halvings = l.sizing.halvings // they share a link
 	}
 	c.taken, c.took = l.at.Place, 0
 	c.begin(now, l, l.at.Place)

@@ -52,6 +52,8 @@ type track struct {
 	resume             time.Duration // nothing is sent or dialled before then
 	lastID             uint64
 	trickle            trickle
+	sizing             sizing
+	flowed             time.Duration // when part of an answer last arrived
 
 	// In a row:
 	failures, refusals, timeouts int
@@ -82,6 +84,7 @@ func (l *track) poll(now time.Duration) (effects Effects, deadline time.Duration
 	}
 	if now >= l.trickleDue() {
 		l.trickle.move(now, l.config.Edges)
+		l.sizing.halvings = maxHalvings // so that little more is thrown away, if the slow link is its own
 		l.hangUp(ErrTrickle)
 	}
 	switch {
@@ -162,7 +165,9 @@ func (l *track) newID() uint64 {
 // receive takes a frame of the present connection.
 func (l *track) receive(now time.Duration, frame wire.Frame) {
 	l.now, l.heard = now, now
-	l.trickle.end(now, len(frame))
+	if took := l.trickle.end(now, len(frame)); frame.Type() == wire.TypeDelivery {
+		l.sizing.measure(len(frame), took)
+	}
 	var err error
 	switch frame.Type() {
 	case wire.TypeGreeting:
@@ -199,7 +204,9 @@ func (l *track) receive(now time.Duration, frame wire.Frame) {
 // arriving puts off the timeouts, which count silence: a large answer may take any time on a slow link.
 // It reports whether a deadline for the whole answer has begun to run.
 func (l *track) arriving(now time.Duration) bool {
-	l.awaited = max(l.awaited, now)
+	if l.awaited = max(l.awaited, now); l.greeted {
+		l.flowed = now
+	}
 	if op := l.sentOperation(); op != nil {
 		op.sentAt = now // its answer lies behind that frame
 	}

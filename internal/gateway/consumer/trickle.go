@@ -39,12 +39,13 @@ func (t *trickle) begin(now time.Duration) bool {
 	return true
 }
 
-// end follows a whole frame of so many bytes.
-func (t *trickle) end(now time.Duration, size int) {
+// end follows a whole frame of so many bytes, and returns how long that took to arrive.
+func (t *trickle) end(now time.Duration, size int) (took time.Duration) {
 	if t.midFrame {
-		t.used += now - t.began
+		took = now - t.began
 	}
-	t.midFrame, t.used = false, min(max(0, t.used-time.Duration(size)*timePerByte), trickleLimit)
+	t.midFrame, t.used = false, min(max(0, t.used+took-time.Duration(size)*timePerByte), trickleLimit)
+	return took
 }
 
 // clear begins the count anew.

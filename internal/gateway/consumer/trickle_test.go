@@ -1,6 +1,7 @@
 package consumer
 
 import (
+	"cmp"
 	"errors"
 	"testing"
 	"time"
@@ -165,5 +166,43 @@ func TestTheFirstBytesOfAnAnswerBringTheDeadlineForward(t *testing.T) {
 	_, due := c.Poll(time.Second + linkStep)
 	if effects, _ := c.Poll(due); due != time.Second+trickleLimit || !errors.Is(effects[0].HangUp, ErrTrickle) {
 		t.Errorf("at %v it did %+v", due, effects[0])
+	}
+}
+
+// It asks anew only once the answers that it has allowed have come, so that none is wasted.
+func TestAnswersShrinkOnASlowLinkAndGrowBack(t *testing.T) {
+	c := New(Config{Edges: 1, KeepAlive: time.Second, Random: func() uint64 { return 0 }})
+	c.Start()
+	c.Poll(0)
+	c.Receive(0, 0, (&wire.Greeting{Commit: 1}).Append(nil))
+	var now time.Duration
+	var fetch wire.Fetch
+	var allowed uint64
+	for _, link := range []struct{ rate, want int }{{250_000, 64 << 10}, {1000, slowLinkBytes}, {quickLink, 0}} {
+		for range 20 {
+			effects, _ := c.Poll(now)
+			for _, frame := range effects[0].Frames {
+				var more wire.Continue
+				if f := wire.Frame(frame); f.Type() == wire.TypeContinue && more.Decode(f.Body()) == nil {
+					allowed = more.ID
+				} else if fetch.ID != 0 && fetch.ID <= allowed || fetch.Decode(f.Body()) != nil {
+					t.Fatalf("it asks anew while answers %d to %d are on their way", fetch.ID, allowed)
+				} else {
+					allowed = fetch.ID + uint64(fetch.Ahead)
+				}
+			}
+			size := int(cmp.Or(fetch.MaxBytes, fullAnswer))
+			c.Arriving(now, 0)
+			now += time.Duration(size) * time.Second / time.Duration(link.rate)
+			fetch.After++
+			c.Receive(now, 0, (&wire.Delivery{ID: fetch.ID, Result: wire.OK, Through: fetch.After, Head: 1 << 30, Count: 1, Data: make([]byte, size)}).Append(nil))
+			if _, ok, err := c.Take(now); !ok {
+				t.Fatal("no batch:", err)
+			}
+			fetch.ID++
+		}
+		if int(fetch.MaxBytes) != link.want {
+			t.Errorf("at %d bytes a second it asks for %d", link.rate, fetch.MaxBytes)
+		}
 	}
 }

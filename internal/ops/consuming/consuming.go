@@ -2,6 +2,8 @@
 package consuming
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -43,6 +45,20 @@ func (s *Silences) Wait(d time.Duration) { s.waited += d }
 func (s *Silences) Hear(group int) { s.last[group] = s.waited }
 
 // Stopped reports whether only groups that have been silent for too long are awaited.
-func (s *Silences) Stopped(awaited []int, timeout time.Duration) bool {
-	return len(awaited) > 0 && !slices.ContainsFunc(awaited, func(group int) bool { return s.waited-s.last[group] < timeout })
+func (s *Silences) Stopped(consumer *client.Consumer, awaited []int, timeout time.Duration) bool {
+	return len(awaited) > 0 && !slices.ContainsFunc(awaited, func(group int) bool {
+		return s.waited-s.last[group] < timeout || slices.Contains(consumer.Receiving(timeout), group)
+	})
+}
+
+// UnlessSilent makes a call of a consumer's with a timeout, and repeats it for as long as answers are arriving.
+func UnlessSilent(ctx context.Context, consumer *client.Consumer, timeout time.Duration, call func(context.Context) error) error {
+	for {
+		attempt, cancel := context.WithTimeout(ctx, timeout)
+		err := call(attempt)
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil || len(consumer.Receiving(timeout)) == 0 {
+			return err
+		}
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/ops/consuming"
 )
 
 const (
@@ -47,11 +48,12 @@ func (s *sink) copyRecords(ctx context.Context, conn *pgx.Conn) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
-	defer cancel()
-	if err = consumer.CommitCursor(ctx, s.progress.cursor); err == nil {
-		err = consumer.Flush(ctx)
-	}
+	err = consuming.UnlessSilent(ctx, consumer, s.Timeout, func(ctx context.Context) error {
+		if err := consumer.CommitCursor(ctx, s.progress.cursor); err != nil {
+			return err
+		}
+		return consumer.Flush(ctx)
+	})
 	if err != nil {
 		return fmt.Errorf("the rows are stored, but the cluster keeps their records until the next run: %w", err)
 	}
@@ -104,7 +106,7 @@ func (s *sink) storeBatches(ctx context.Context, conn *pgx.Conn, consumer *clien
 		if feed.err != nil {
 			return feed.err
 		}
-		if !s.Follow && (!ok || feed.silences.Stopped(first.Awaited, s.Timeout)) {
+		if !s.Follow && feed.isSilent(&first, ok, s.Timeout) {
 			return s.silence()
 		}
 	}
@@ -126,7 +128,7 @@ func (s *sink) rowsUntilCaughtUp(ctx context.Context, first client.Batch, feed *
 	return &rowSource{batch: first, more: func(last *client.Batch) (client.Batch, bool) {
 		for !last.CaughtUp && feed.err == nil {
 			next, ok := feed.next(ctx, s.patience())
-			if feed.err == nil && !s.Follow && (!ok || feed.silences.Stopped(next.Awaited, s.Timeout)) {
+			if feed.err == nil && !s.Follow && feed.isSilent(&next, ok, s.Timeout) {
 				feed.err = s.silence()
 			} else if ok {
 				return next, true

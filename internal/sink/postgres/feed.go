@@ -55,3 +55,11 @@ func (f *feed) read(ctx context.Context, patience time.Duration) (client.Batch, 
 	}
 	return batch, true
 }
+
+// isSilent reports, of what next has returned, whether the cluster or one of its groups has stopped answering.
+func (f *feed) isSilent(batch *client.Batch, ok bool, timeout time.Duration) bool {
+	if !ok {
+		return len(f.consumer.Receiving(timeout)) == 0
+	}
+	return f.silences.Stopped(f.consumer, batch.Awaited, timeout)
+}

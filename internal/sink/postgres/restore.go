@@ -100,7 +100,7 @@ func (s *sink) oldestView(ctx context.Context) (wire.ViewID, error) {
 			return 0, feed.err
 		case len(batch.Records) > 0:
 			return wire.ViewID(batch.Records[0].View), nil
-		case !s.Follow && (!ok || feed.silences.Stopped(batch.Awaited, s.Timeout)):
+		case !s.Follow && feed.isSilent(&batch, ok, s.Timeout):
 			return 0, s.silence()
 		}
 	}
