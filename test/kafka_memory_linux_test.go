@@ -7,7 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/proto/kafka"
@@ -31,9 +32,15 @@ func TestOneConsumersUnfinishedKafkaRequestsDoNotFillAnEdge(t *testing.T) {
 		_ = conn.SetWriteDeadline(time.Now().Add(100 * time.Millisecond))
 		_, _ = conn.Write(allButOneByte) // and so would a stall
 	}
-	var shown error
 	if grown := c.Edges[0].Usage().PeakMemory - before; grown > connections*kafka.MaxRequest/2 {
-		shown = fmt.Errorf("the edge has grown by %d MiB", grown>>20)
+		t.Errorf("the edge has grown by %d MiB", grown>>20)
 	}
-	knownbug.Allow(t, shown)
+	// Another credential's large request is still answered.
+	peer, request := c.kafkaPeer("other"), kmsg.NewPtrMetadataRequest()
+	for i := range 1000 {
+		request.Topics = append(request.Topics, kmsg.MetadataRequestTopic{Topic: new(fmt.Sprint("no-such-topic-", i))})
+	}
+	if answer, _ := askKafka(peer, request, func(*kmsg.MetadataResponse) kafka.Code { return 0 }); len(answer.Topics) != len(request.Topics) {
+		t.Errorf("a large request is answered for %d topics", len(answer.Topics))
+	}
 }

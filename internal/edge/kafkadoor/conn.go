@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/edge/kafkagroups"
 	"corvale.example/harrowgate/internal/edge/refusals"
+	"corvale.example/harrowgate/internal/edge/upload"
 	"corvale.example/harrowgate/internal/proto/kafka"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -53,6 +55,7 @@ type conn struct {
 	id       uint64 // its whole hash
 	askedAt  time.Time
 	visited  []kafkagroups.Key
+	upload   *upload.Upload // of the present request, if that is large
 	// negotiated says that it has asked for the versions here, and has not said that it is kafka-python.
 	negotiated bool
 
@@ -147,7 +150,7 @@ func (c *conn) run(ctx context.Context, secure *tls.Conn) error {
 			return err
 		}
 		_ = secure.SetDeadline(time.Now().Add(transferLimit))
-		r, err := kafka.ReadRequest(in)
+		r, err := kafka.ReadRequest(in, c.gather)
 		send := func(m kmsg.Response) error {
 			m.SetVersion(r.GetVersion())
 			return c.send(secure, r.Correlation, m)
@@ -171,9 +174,33 @@ func (c *conn) run(ctx context.Context, secure *tls.Conn) error {
 			}
 			err = c.answer(ctx, r, send)
 		}
-		if err != nil {
+		if c.endUpload(); err != nil {
 			return err
 		}
+	}
+}
+
+// gather reads a request's body. A large one counts among the edge's uploads until endUpload, since its answer may take a minute.
+func (c *conn) gather(body io.Reader, size int) ([]byte, error) {
+	if size <= upload.Small {
+		return io.ReadAll(body)
+	}
+	large, refusal := c.door.groups.Now().Set[0].Hub.Uploads.Begin(c.identity.Name, c.identity.Priority, size, c.Close)
+	if refusal != nil {
+		return nil, refusal
+	}
+	c.upload = large
+	if _, err := io.CopyBuffer(large, body, make([]byte, upload.Small)); err != nil {
+		return nil, err
+	}
+	data, err := large.Complete()
+	return slices.Clone(data), err // a member's subscription outlasts the upload
+}
+
+func (c *conn) endUpload() {
+	if c.upload != nil {
+		c.upload.End()
+		c.upload = nil
 	}
 }
 

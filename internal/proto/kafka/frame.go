@@ -54,22 +54,28 @@ type Request struct {
 	ClientID    string
 }
 
-// ReadRequest reads one. Its memory grows only as its bytes arrive. With ErrVersion, the Correlation is set,
+// A Gatherer reads a request's body, which should have so many bytes. The request keeps the result.
+type Gatherer func(body io.Reader, size int) ([]byte, error)
+
+// ReadRequest reads one. With ErrVersion, the Correlation is set,
 // and so is the Request if it was one for the versions.
 //
 //	| length 4 | key 2 | version 2 | correlation 4 | client id's length 2, or -1 | client id | tags, in a flexible version | body |
-func ReadRequest(from io.Reader) (r Request, err error) {
+func ReadRequest(from io.Reader, gather Gatherer) (r Request, err error) {
 	var length [4]byte
 	if _, err := io.ReadFull(from, length[:]); err != nil {
 		return r, err
 	}
-	size := int64(be.Uint32(length[:]))
+	size := int(be.Uint32(length[:]))
 	if size < 10 || size > MaxRequest {
 		return r, fmt.Errorf("a Kafka request has 10 to %d bytes, not %d", MaxRequest, size)
 	}
-	frame, err := io.ReadAll(io.LimitReader(from, size))
-	if err != nil || int64(len(frame)) < size {
-		return r, errors.Join(err, io.ErrUnexpectedEOF)
+	frame, err := gather(io.LimitReader(from, int64(size)), size)
+	if err == nil && len(frame) < size {
+		err = io.ErrUnexpectedEOF
+	}
+	if err != nil {
+		return r, err
 	}
 	key, version, idLength := int16(be.Uint16(frame)), int16(be.Uint16(frame[2:])), max(0, int(int16(be.Uint16(frame[8:]))))
 	r.Correlation, frame = be.Uint32(frame[4:]), frame[10:]

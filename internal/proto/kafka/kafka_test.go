@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"math"
 	"slices"
 	"strings"
@@ -28,11 +29,11 @@ func FuzzReadRequest(f *testing.F) {
 		f.Add(frameOf(kmsg.RequestForKey(v.ApiKey), v.MaxVersion)[4:])
 	}
 	f.Fuzz(func(t *testing.T, frame []byte) {
-		r, err := ReadRequest(bytes.NewReader(append(be.AppendUint32(nil, uint32(len(frame))), frame...)))
+		r, err := readRequest(bytes.NewReader(append(be.AppendUint32(nil, uint32(len(frame))), frame...)))
 		if err != nil {
 			return
 		}
-		again, err := ReadRequest(bytes.NewReader(frameOf(r.Request, r.GetVersion())))
+		again, err := readRequest(bytes.NewReader(frameOf(r.Request, r.GetVersion())))
 		if err != nil || !bytes.Equal(again.AppendTo(nil), r.AppendTo(nil)) {
 			t.Errorf("%+v became %+v: %v", r.Request, again.Request, err)
 		}
@@ -42,7 +43,7 @@ func FuzzReadRequest(f *testing.F) {
 func TestOnlyListedVersionsAreRead(t *testing.T) {
 	for _, v := range Versions {
 		for version := range v.MaxVersion + 2 {
-			r, err := ReadRequest(bytes.NewReader(frameOf(kmsg.RequestForKey(v.ApiKey), version)))
+			r, err := readRequest(bytes.NewReader(frameOf(kmsg.RequestForKey(v.ApiKey), version)))
 			forAiokafka := v.ApiKey == kmsg.SyncGroup.Int16() && version == 3
 			if listed := v.MinVersion <= version && version <= v.MaxVersion || forAiokafka; listed && (err != nil || r.ClientID != "id") || !listed && !errors.Is(err, ErrVersion) || r.Correlation != 7 {
 				t.Errorf("%s in version %d: %+v, %v", kmsg.NameForKey(v.ApiKey), version, r, err)
@@ -56,7 +57,7 @@ func TestLargeRequestsAreRefused(t *testing.T) {
 		"bytes":  []byte("GET / HTTP/1.1"),
 		"groups": frameOf(&kmsg.DescribeGroupsRequest{Groups: make([]string, MaxItems+1)}, 0),
 	} {
-		if _, err := ReadRequest(bytes.NewReader(frame)); err == nil || !strings.Contains(err.Error(), word) {
+		if _, err := readRequest(bytes.NewReader(frame)); err == nil || !strings.Contains(err.Error(), word) {
 			t.Errorf("a request with too many %s gives %v", word, err)
 		}
 	}
@@ -121,4 +122,8 @@ func TestLongGroupsGetPositionsOfTheirOwn(t *testing.T) {
 	if a, b := PositionName(group+"a", topic), PositionName(group+"b", topic); a == b || len(a) > wire.MaxName {
 		t.Errorf("the names are %q and %q", a, b)
 	}
+}
+
+func readRequest(from io.Reader) (Request, error) {
+	return ReadRequest(from, func(body io.Reader, _ int) ([]byte, error) { return io.ReadAll(body) })
 }
