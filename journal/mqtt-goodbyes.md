@@ -26,3 +26,20 @@ That client must also be one that gets tracers: it has left before while it owed
 This stays as a limit, with the fate `may_have_had`. Every way to end the loss repeats a command to `subscribe.simple`, which the manual has told programs to use at QoS 2 so as to get each once.
 
 **Checked independently, by a model:** By reading only. The two runs look alike, so no answer gives both their command exactly once. But the loss is a choice: not counting the goodbye loses nothing, and repeats the command for ever to `subscribe.simple`. That was built and failed. Left to try: presume no habit for a client without an identifier, so that its first goodbye loses nothing, or count only a second traced goodbye at the same command. The first doubles one command for `subscribe.simple`, and the second all. The loss in format 5 and the shared bits are outside the argument.
+
+## A habit must be shown, in 0.8.0
+
+In 0.7.0 one goodbye that owed a PUBCOMP made the habit for good, and a client without an identifier had it from the start. So a program that only ever left by a timer soon had it. Paho in a loop of 0.2 to 0.4 s, behind a proxy with 10 ms of delay, lost 1 of 300 waiting commands in 60 visits.
+
+| option | result |
+|---|---|
+| Count a goodbye only after the client has left twice at one command | A timer almost never does that, and `subscribe.simple` always does. But with `msg_count` above 1 it leaves at another command each time, and would get one twice at every poll. Not enough alone. |
+| End the habit at any ordinary visit | As above, a device that leaves only at `reboot` would run each reboot twice. |
+| **Both: a habit that is shown at one command lasts, and one that is shown by three traced goodbyes in a row ends at any other visit** | Chosen. No habit is presumed. |
+| **Two tracers** | Chosen too. A loop that looks at its timer between packets mostly stops after one that it waited for, which is the first tracer. |
+
+The same loop then lost none in 50 visits. Those are single runs, too short to give a rate. `TestAGoodbyeBehindAProxyPassesACommandOnlyOnceTheClientAlwaysLeavesThere` has the rule.
+
+The cost is that `subscribe.simple` gets its first command twice, also without an identifier. Habits now take two bits, so a credential has 15 for clients with an identifier and 15 for others, and those of 0.7.0 are ignored.
+
+What remains is the proof above: a client that has shown the habit, and then leaves by a timer between the second tracer and its PUBREL, sends what it sends when it has had the command. That is now a stated limit.

@@ -256,11 +256,12 @@ print(subscribe.simple("commands/valve/#", qos=2, hostname=host, port=int(port),
 func TestPahoGetsEachCommandOnceIfItLeavesAtEveryMessage(t *testing.T) {
 	c := startMQTTValve(t, local.Options{})
 	c.tell("open", "close", "open2", "close2")
+	c.poll("").expect("open") // a client's first goodbye only shows its habit
 	for _, id := range []string{"open", "close"} {
 		c.poll("").expect(id)
 		c.awaitFates(id, 0, 0, 0, 0, 1)
 	}
-	// The first goodbye of a client with an identifier only shows its habit. A later poll may also overtake the last one's end.
+	// A later poll may also overtake the last one's end.
 	c.poll("named").expect("open2")
 	for polls := 1; c.poll("named").next() != "close2"; polls++ {
 		if polls == 5 {
@@ -272,7 +273,7 @@ func TestPahoGetsEachCommandOnceIfItLeavesAtEveryMessage(t *testing.T) {
 func TestAStockClientGetsACommandWhosePubRelWasInAProxyAtItsGoodbye(t *testing.T) {
 	c := startMQTTValve(t, local.Options{})
 	c.tell("open")
-	for _, flags := range []string{" -i device", ""} { // without an identifier it is sent a tracer too
+	for _, flags := range []string{" -i device", ""} {
 		link := c.newMQTTLink(c.credentials["valve"])
 		link.hold(mqtt.PubRel, 0, func() {
 			program := c.startStock(argv("mosquitto_sub -h 127.0.0.1 -q 2 -t commands/valve/# -p " + link.port + flags)...)
@@ -351,13 +352,14 @@ client.on_log = lambda _, __, level, text: log.append(text)
 client.tls_set(pem, pem)
 client.connect(host, int(port))
 client.subscribe("commands/valve/#", 2)
-while "Sending PUBCOMP" not in str(log):  # for the tracer
+while str(log).count("Sending PUBCOMP") < 2:  # for the tracers
     client.loop()
 client.loop_write()
 select.select([client.socket()], [], [])
 client.disconnect()
 print("left")`
 	c.tell("open")
+	c.poll("").expect("open") // so that the next client is sent tracers
 	c.startStock(pahoInterpreter(), "-c", visit, host, port, pem).expect("left")
 	c.tell("close")
 	c.link.subscriber("-t commands/valve/#").expect("open", "close")

@@ -230,6 +230,7 @@ func (sub *subscriber) takeReceipt(p *mqtt.Packet) {
 	case o == nil:
 	case p.Type == mqtt.PubComp && o.stage == released:
 		o.unproven = o.unproven || p.Reason.Failed()
+		sub.noteCompleted(o)
 		sub.finishDelivery(o, &mqtt.Packet{ID: p.ID})
 	case p.Type == mqtt.PubComp || o.stage != published || o.awaitsRecord():
 	case p.Reason == mqtt.OverQuota && !o.retried:

@@ -22,13 +22,3 @@ func TestInMQTT311NoAcknowledgementOnAnotherTopicHidesARefusal(t *testing.T) {
 	}
 	knownbug.Expect(t, shown)
 }
-
-// The proxy has read the PUBREL, and the client only the tracer before it.
-func TestAGoodbyeBehindAProxyPassesNoCommandWhosePubRelWasNotRead(t *testing.T) {
-	r := releasedRig(t, "", 0)
-	var shown error
-	if r.leave(emptyID) {
-		shown = errors.New("the position passes the command")
-	}
-	knownbug.Expect(t, shown)
-}
