@@ -42,7 +42,7 @@ func TestANameWithASilentAddress(t *testing.T) {
 
 	var answer atomic.Pointer[[]netip.Addr]
 	defer func(real *dial.Names) { hostNames = real }(hostNames)
-	hostNames = dial.NewNames(func(context.Context, string) ([]netip.Addr, error) { return *answer.Load(), nil })
+	hostNames = dial.NewNames(func(context.Context, string, string) ([]netip.Addr, error) { return *answer.Load(), nil })
 	answer.Store(&[]netip.Addr{silent.Addr(), edge.Addr()})
 	name := "edges.test:" + strconv.Itoa(int(edge.Port()))
 

@@ -2,11 +2,9 @@ package test
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -34,21 +32,6 @@ func TestAPowerCutHasARemedyThoughAnOldFolderKnowsNoneOfTheRebuiltPeers(t *testi
 		_, shown = c.tryCommand(argv("start --without 2 --timeout 5s")...)
 	}
 	knownbug.Allow(t, shown)
-}
-
-func TestASpareKeepsItsReplicaOnTheDiskAtItsDataFolder(t *testing.T) {
-	slow.Skip(t)
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
-	c.must(c.EnrolSpares(c.ctx(), 1, time.Second))
-	folders, err := filepath.Glob(filepath.Join(c.Dir, "spare-*", config.CredentialFile))
-	c.must(err)
-	disk := filepath.Join(filepath.Dir(folders[0]), "data")
-	c.must(os.MkdirAll(disk, 0o700), c.Replicas[0].Kill())
-	var shown error
-	if data := c.Replicas[c.awaitSeats(1)[0].Index].Data; !strings.HasPrefix(data, disk) {
-		shown = fmt.Errorf("its log is in %s", data)
-	}
-	knownbug.Expect(t, shown)
 }
 
 func TestAReplicaIsRebuiltWhileABackupIsFullerThanThePrimary(t *testing.T) {

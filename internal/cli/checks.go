@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/ops/issuing"
 	"corvale.example/harrowgate/internal/ops/rotating"
@@ -36,10 +37,28 @@ func (op *Operator) CheckAuthority(ctx context.Context) error {
 	return err
 }
 
+// silenceLasts is how long a command that has found the cluster silent may wait for the folder, without asking again.
+const silenceLasts = 30 * time.Second
+
+// isClusterSilent is asked before the folder's lock is taken, so that commands wait for a silent cluster side by side.
+func (op *Operator) isClusterSilent(ctx context.Context) bool {
+	c := op.Cluster
+	if c.HasForks() {
+		admin.AwaitNames(ctx, c)
+		c = admin.ServingWithin(ctx, c, admin.DefaultTimeout)
+	}
+	answered, _ := rotating.CheckCurrent(ctx, c) // its verdict counts only under the lock
+	return !answered
+}
+
 // OnAuthority completes a command that issues certificates, which needs no cluster. If the
 // cluster does answer, the command first checks the folder's authority and this machine's clock against it.
 func OnAuthority(cmd *cobra.Command, run Operation) *cobra.Command {
-	return OnFolder(Alone(cmd), func(ctx context.Context, op *Operator, args []string) error {
+	Alone(cmd).Annotations[needsNoCluster] = ""
+	return OnFolder(cmd, func(ctx context.Context, op *Operator, args []string) error {
+		if op.Contact.Offline {
+			return run(ctx, op, args)
+		}
 		if err := op.CheckAuthority(ctx); err != nil {
 			return err
 		} else if op.Contact.Offline {

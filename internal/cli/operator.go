@@ -60,7 +60,11 @@ func AddDirFlag(cmd *cobra.Command, dir *string, usage string) {
 	cmd.Flags().Lookup("dir").DefValue = ""
 }
 
-const changesFolder = "changes-folder"
+// These annotate commands.
+const (
+	changesFolder  = "changes-folder"
+	needsNoCluster = "needs-no-cluster"
+)
 
 // Alone marks a command that changes the cluster's folder. Such commands run one at a time.
 func Alone(cmd *cobra.Command) *cobra.Command {
@@ -80,6 +84,9 @@ func OnFolder(cmd *cobra.Command, run Operation) *cobra.Command {
 		if op.Cluster, err = config.LoadCluster(*dir); err != nil {
 			return err
 		}
+		_, canBeOffline := cmd.Annotations[needsNoCluster]
+		silent := canBeOffline && op.isClusterSilent(cmd.Context())
+		asked := time.Now()
 		if _, changes := cmd.Annotations[changesFolder]; changes {
 			lock, err := folders.Lock(cmd.Context(), &op.Cluster, func() {
 				fmt.Fprintf(cmd.ErrOrStderr(), "harrowgate: waiting for another command that is changing %s\n", *dir)
@@ -91,7 +98,7 @@ func OnFolder(cmd *cobra.Command, run Operation) *cobra.Command {
 			op.Locked = true
 		}
 		op.Filed = op.Cluster
-		if op.Cluster.HasForks() {
+		if op.Contact.Offline = silent && time.Since(asked) < silenceLasts; op.Cluster.HasForks() && !op.Contact.Offline {
 			op.findReplicas(cmd.Context())
 		}
 		return audited(cmd, run)(cmd.Context(), op, args)

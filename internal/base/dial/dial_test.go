@@ -37,7 +37,7 @@ func (r *fakeResolver) set(delay time.Duration, addresses ...netip.Addr) *fakeRe
 	return r
 }
 
-func (r *fakeResolver) resolve(ctx context.Context, _ string) ([]netip.Addr, error) {
+func (r *fakeResolver) resolve(ctx context.Context, _, _ string) ([]netip.Addr, error) {
 	r.mu.Lock()
 	r.asked++
 	delay, addresses := r.delay, r.addresses

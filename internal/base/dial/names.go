@@ -8,6 +8,7 @@ package dial
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"slices"
@@ -32,7 +33,7 @@ const (
 
 // Names holds the addresses that host names last had. It is safe for concurrent use.
 type Names struct {
-	resolve func(ctx context.Context, host string) ([]netip.Addr, error)
+	resolve func(ctx context.Context, network, host string) ([]netip.Addr, error)
 
 	mu     sync.Mutex
 	byHost map[string]*name
@@ -57,12 +58,12 @@ type lookup struct {
 }
 
 // System is the process's Names, which asks the system's resolver.
-var System = NewNames(func(ctx context.Context, host string) ([]netip.Addr, error) {
-	return net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+var System = NewNames(func(ctx context.Context, network, host string) ([]netip.Addr, error) {
+	return net.DefaultResolver.LookupNetIP(ctx, network, host)
 })
 
-// NewNames returns a Names that looks hosts up with resolve.
-func NewNames(resolve func(ctx context.Context, host string) ([]netip.Addr, error)) *Names {
+// NewNames returns a Names that looks hosts up with resolve, which is as net.Resolver.LookupNetIP.
+func NewNames(resolve func(ctx context.Context, network, host string) ([]netip.Addr, error)) *Names {
 	return &Names{resolve: resolve, byHost: map[string]*name{}}
 }
 
@@ -119,7 +120,7 @@ func (n *Names) refresh(host string, maxAge time.Duration) ([]netip.Addr, *looku
 	rested := e.latest == nil || !e.latest.ended.IsZero() && now.Sub(e.latest.ended) >= Rest
 	if rested && now.Sub(e.found) >= maxAge {
 		e.latest = &lookup{first: e.latest == nil, began: now, done: make(chan struct{})}
-		go n.lookUp(host, e, e.latest)
+		go n.lookUp(host, e, e.addresses, e.latest)
 	}
 	return e.addresses, e.latest
 }
@@ -143,10 +144,13 @@ func (n *Names) entry(host string) *name {
 }
 
 // lookUp keeps the old addresses after any failure. Even "no such host" is what a misconfigured name server says.
-func (n *Names) lookUp(host string, e *name, l *lookup) {
+func (n *Names) lookUp(host string, e *name, had []netip.Addr, l *lookup) {
 	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
 	defer cancel()
-	answer, err := n.resolve(ctx, host)
+	answer, err := n.resolve(ctx, "ip", host)
+	if len(answer) > 0 {
+		answer = slices.Concat(answer, n.missingFamily(ctx, host, had, answer))
+	}
 	addresses := usable(answer)
 	if err == nil && addresses == nil {
 		err = &net.DNSError{Err: "no such host", Name: host, IsNotFound: true}
@@ -163,6 +167,26 @@ func (n *Names) lookUp(host string, e *name, l *lookup) {
 		}
 	}
 	close(l.done)
+}
+
+// missingFamily returns a host's IPv4 or IPv6 addresses, if it had some and an answer has none. The resolver
+// reports no error if only one family's question fails, so that one is asked again, and the old addresses stay if it fails too.
+func (n *Names) missingFamily(ctx context.Context, host string, had, answer []netip.Addr) []netip.Addr {
+	missing := slices.DeleteFunc(slices.Clone(had), func(old netip.Addr) bool {
+		return slices.ContainsFunc(answer, func(a netip.Addr) bool { return a.Unmap().Is4() == old.Is4() })
+	})
+	if len(missing) == 0 {
+		return nil
+	}
+	network := "ip6"
+	if missing[0].Is4() {
+		network = "ip4"
+	}
+	found, err := n.resolve(ctx, network, host)
+	if failure, is := errors.AsType[*net.DNSError](err); is && !failure.IsNotFound {
+		return missing
+	}
+	return found
 }
 
 // usable returns the first maxAddresses different addresses, or nil if there are none.

@@ -18,7 +18,7 @@ import (
 //	spare.toml, node.pem
 //	seat/    node.toml, node.pem, data/
 //
-// That appears and disappears by one rename.
+// That appears and disappears by one rename. If the spare has a data/ of its own, as where a disk is mounted, seat/data is a link to a folder in that.
 const (
 	SpareFile  = "spare.toml"
 	seatFolder = "seat"
@@ -126,9 +126,12 @@ func (s Spare) SeatDir() string { return filepath.Join(s.Dir, seatFolder) }
 // Replica returns the replica whose seat the spare has, or nil.
 func (s Spare) Replica() (*Replica, error) {
 	if _, err := os.Stat(s.SeatDir()); errors.Is(err, os.ErrNotExist) {
-		return nil, os.RemoveAll(filepath.Join(s.Dir, seatScratch))
+		return nil, s.removeScratch()
 	}
 	r, err := LoadReplica(s.SeatDir())
+	if data := s.linkedData(seatFolder); err == nil && data != "" {
+		err = vfs.MakeDir(data) // the seat or the disk may be a new one
+	}
 	return &r, err
 }
 
@@ -143,9 +146,12 @@ func (s Spare) Take(o SeatOffer) error {
 	if o.Index >= 0 && o.Index < len(r.Peers) {
 		r.Peers[o.Index] = own.Spare.Peer
 	}
-	err := errors.Join(r.Validate(), os.RemoveAll(r.Dir))
+	err := errors.Join(r.Validate(), s.removeScratch())
 	if err == nil {
 		err = errors.Join(vfs.MakeDir(r.Dir), r.Save(), WritePrivate(filepath.Join(r.Dir, CredentialFile), own.PEM()))
+	}
+	if _, noDisk := os.Stat(filepath.Join(s.Dir, DataFolder)); err == nil && noDisk == nil {
+		err = errors.Join(os.Symlink(filepath.Join("..", DataFolder, fmt.Sprint("seat-", o.Since)), r.DataDir()), vfs.OS(r.Dir).SyncDir())
 	}
 	if err != nil {
 		return err
@@ -156,6 +162,23 @@ func (s Spare) Take(o SeatOffer) error {
 // Vacate deletes the replica's folder. The replica must have stopped.
 func (s Spare) Vacate() error {
 	if err := s.rename(seatFolder, seatScratch); err != nil {
+		return err
+	}
+	return s.removeScratch()
+}
+
+// linkedData returns the folder on the spare's own disk that a seat's data/ links to, or "".
+func (s Spare) linkedData(seat string) string {
+	target, err := os.Readlink(filepath.Join(s.Dir, seat, DataFolder))
+	if err != nil || filepath.Dir(target) != filepath.Join("..", DataFolder) {
+		return ""
+	}
+	return filepath.Join(s.Dir, seat, target)
+}
+
+// removeScratch deletes what is left of a seat that the spare does not have, and nothing else on its disk.
+func (s Spare) removeScratch() error {
+	if err := os.RemoveAll(s.linkedData(seatScratch)); err != nil {
 		return err
 	}
 	return os.RemoveAll(filepath.Join(s.Dir, seatScratch))

@@ -84,7 +84,7 @@ func emptyDataForRemake(c config.Cluster, place int) error {
 		return emptyData(c, place)
 	}
 	return moveDataAside(c, place, func() (string, error) {
-		return heldAside(c, place), os.MkdirAll(heldAside(c, place), config.FolderMode)
+		return heldAside(c, place), vfs.MakeDir(heldAside(c, place))
 	})
 }
 

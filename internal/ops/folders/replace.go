@@ -149,7 +149,7 @@ func emptyData(c config.Cluster, index int) error {
 
 func newAside(c config.Cluster, index int) (string, error) {
 	replaced := filepath.Join(c.Dir, ReplacedFolder)
-	if err := os.MkdirAll(replaced, config.FolderMode); err != nil {
+	if err := vfs.MakeDir(replaced); err != nil {
 		return "", err
 	}
 	return os.MkdirTemp(replaced, c.ReplicaName(index)+"-")
