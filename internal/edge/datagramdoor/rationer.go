@@ -72,9 +72,9 @@ func (r *rationer) pace(replies int) int {
 	return r.pacer.Take(r.watch.Elapsed(), float64(limit), replies)
 }
 
-// count takes how many replies the kernel has taken, of those that it was offered.
-func (r *rationer) count(taken, offered int) {
-	if r.sent.Add(uint64(taken)); taken < offered {
+// count takes how many replies the kernel has taken, and whether the interface was then full.
+func (r *rationer) count(taken int, full bool) {
+	if r.sent.Add(uint64(taken)); full {
 		r.refusals.Add(1)
 	}
 }

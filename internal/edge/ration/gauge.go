@@ -98,6 +98,8 @@ func (g *Gauge) Tick(now time.Duration, sent, refusals uint64) (overflowed bool)
 		g.lossyUntil = now + lossyFor
 	}
 	switch used := g.limit > 0 && now-g.usedAt <= s.length+s.lag; {
+	case s.disowned && s.loss == 0:
+		g.limit = 0
 	case s.stale:
 	case s.loss > 0 && s.lag > 0 && g.believesRepeats(now, s) && max(s.rate, g.signs.recent) > g.usual*surge:
 		g.loseInSurge(now, s)

@@ -18,8 +18,8 @@ type wire struct {
 	// foreign is the share of all packets that is lost whatever the edge sends, and cut is how many of two hosts are out of reach.
 	foreign float64
 	cut     int
-	// otherDrops is what another interface drops in a tick.
-	otherDrops uint64
+	// others is what another interface has in a tick.
+	others Packets
 
 	random                  *rand.Rand
 	sent, refusals          uint64
@@ -70,7 +70,7 @@ func (w *wire) run(length time.Duration) (offered, through float64) {
 		default:
 			w.sent += uint64(packets)
 		}
-		w.other.Lost += w.otherDrops
+		w.other.Add(w.others)
 		again := 0.0
 		if w.missing = append(w.missing, (rate-passed)*tickInterval.Seconds()); len(w.missing) > 20 {
 			again, w.missing = min(w.missing[0], rate*tickInterval.Seconds()), w.missing[1:]
@@ -145,10 +145,20 @@ func TestLossesThatAreNotTheEdgesDoingHoldNobodyBack(t *testing.T) {
 }
 
 func TestAnotherInterfacesDropsHoldNobodyBack(t *testing.T) {
-	w := newWire("drops", 1e6, 3000)
-	w.otherDrops = 5
-	if offered, _ := w.run(10 * time.Second); offered < 0.99*w.demand {
-		t.Errorf("%.0f of %.0f replies left", offered, w.demand)
+	for _, demand := range []float64{1100, 3000, 50_000} {
+		for _, other := range []Packets{{0, 5}, {0, 30}, {20, 10}, {0, 1000}, {5000, 1000}} {
+			w := newWire("drops", 1e6, demand)
+			w.others = other
+			first, _ := w.run(2 * time.Second)
+			if offered, _ := w.run(2 * foreignFor); first < 0.85*demand || offered < 0.999*demand {
+				t.Errorf("beside %+v in a tick, %.0f and then %.0f of %.0f replies left", other, first, offered, demand)
+			}
+			w.capacity, w.demand = 2*demand, 6*demand
+			w.run(15 * time.Second)
+			if offered, through := w.run(10 * time.Second); offered > 1.05*w.capacity || through < 0.85*w.capacity {
+				t.Errorf("beside %+v in a tick, a full interface was offered %.0f of %.0f, and carried %.0f", other, offered, w.capacity, through)
+			}
+		}
 	}
 }
 

@@ -74,6 +74,13 @@ func (l *links) most(are func(host) bool) bool {
 // stalled reports whether most hosts' links wait to repeat a segment.
 func (l *links) stalled() bool { return l.most(func(h host) bool { return h.repeats >= stallRepeats }) }
 
+func (l *links) repeatedWithin(now, within time.Duration) bool {
+	return l.most(func(h host) bool { return h.lostAt != 0 && now-h.lostAt < within })
+}
+
+// suffer reports whether most hosts' links have just had a repeat.
+func (l *links) suffer(now time.Duration) bool { return l.repeatedWithin(now, commonFor) }
+
 // loss returns the share of segments that the edge's own interface seems to lose, or 0.
 func (l *links) loss(now time.Duration, limited bool) float64 {
 	within := commonFor
@@ -83,7 +90,7 @@ func (l *links) loss(now time.Duration, limited bool) float64 {
 	switch {
 	case l.stalled():
 		return max(l.recent.share(), heavyLoss)
-	case !l.most(func(h host) bool { return h.lostAt != 0 && now-h.lostAt < within }):
+	case !l.repeatedWithin(now, within):
 		return 0
 	}
 	return min(l.recent.share(), heavyLoss/2) // only a stall counts as heavy

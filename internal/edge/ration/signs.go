@@ -16,8 +16,6 @@ const (
 	recentSamples       = 6
 	// After a cut, the interface's queue stays full for up to drainLag. A link repeats a segment up to repeatLag after its loss.
 	drainLag, repeatLag = 50 * time.Millisecond, 250 * time.Millisecond
-	// An interface that has had fewer packets than ownShare of the replies is not theirs.
-	ownShare = 0.75
 	// Gateways are missing replies if missedShare of the recent answers are to writes that had been answered before.
 	missedShare, missedFading = 0.08, 0.6
 	// Links' repeats say nothing new for explainedFor after a refusal or a drop.
@@ -49,6 +47,7 @@ type sample struct {
 	lag           time.Duration // by which the sign of that loss may be late
 	clean         bool          // there has lately been no sign of a loss
 	stale         bool          // its loss may be from before the last cut
+	disowned      bool          // the drops of the last samples were another interface's
 	missed        bool          // see missedShare
 	stalled       bool          // most links wait to repeat a segment, so no sign of a loss would come from them
 }
@@ -62,7 +61,7 @@ type signs struct {
 	ticks, refused int    // and how many of those followed a refusal
 
 	recent    float64 // the rate of replies in the last recentSamples
-	drivers   map[string]Packets
+	drivers   map[string]driver
 	counted   uint64        // the replies that had been sent by then
 	countedAt time.Duration // 0 if the edge has not been busy since
 	links     links
@@ -97,16 +96,16 @@ func (s *signs) tick(now time.Duration, sent, refusals uint64, usual float64, li
 	if repeated {
 		s.beWary(now)
 	}
-	dropped := s.dropped(now, busy, sent)
+	dropped, disowned := s.dropped(now, busy || limited, sent)
 	answers := s.machine.Answers()
 	s.missed.add(Packets{answers.Passed - s.answers.Passed, answers.Lost - s.answers.Lost}, missedFading)
 	m.waiting = float64(answers.Passed+answers.Lost-s.answers.Passed-s.answers.Lost) < float64(sent-s.sent)/2
 	s.answers, m.missed = answers, s.missed.share() >= missedShare
-	m.through, m.stalled = m.rate, s.links.stalled()
+	m.through, m.stalled, m.disowned = m.rate, s.links.stalled(), disowned
 	switch {
 	case s.refused > 0:
 		m.loss, s.explainedUntil = heavyLoss*float64(s.refused)/float64((s.ticks+1)/2), now+explainedFor
-	case dropped > 0:
+	case dropped > 0 && busy:
 		m.loss, m.through, s.explainedUntil = dropped, m.rate*(1-dropped), now+explainedFor
 	case repeated:
 		m.loss, m.lag = s.links.loss(now, limited), repeatLag
@@ -121,22 +120,25 @@ func (s *signs) tick(now time.Duration, sent, refusals uint64, usual float64, li
 	return m, true
 }
 
-// dropped returns the share of packets that the replies' interface is now seen to have dropped. It takes the count of all replies so far.
-func (s *signs) dropped(now time.Duration, busy bool, sent uint64) (share float64) {
-	if !busy {
-		s.countedAt, s.drivers = 0, nil
+// dropped returns the share of packets that the replies' interface is now seen to have dropped, and whether
+// another has just shown that its drops were not theirs. It takes the count of all replies so far.
+func (s *signs) dropped(now time.Duration, wanted bool, sent uint64) (share float64, disowned bool) {
+	if !wanted {
+		s.countedAt = 0
 	}
-	if !busy || s.countedAt != 0 && now >= s.waryUntil && now-s.countedAt < countEvery {
-		return 0
+	if !wanted || s.countedAt != 0 && now >= s.waryUntil && now-s.countedAt < countEvery {
+		return 0, false
 	}
-	earlier, replies := s.drivers, float64(sent-s.counted)
-	s.drivers, s.countedAt, s.counted = s.machine.Drivers(), now, sent
-	for name, p := range s.drivers {
-		before, known := earlier[name]
-		lost := float64(p.Lost) - float64(before.Lost)
-		if all := lost + float64(p.Passed) - float64(before.Passed); known && all >= replies*ownShare {
-			share = max(share, lost/all)
+	drivers := map[string]driver{}
+	for name, counts := range s.machine.Drivers() {
+		d, known := s.drivers[name]
+		if known && s.countedAt != 0 {
+			own, shown := d.take(now, now-s.countedAt, counts, float64(sent-s.counted), s.links.suffer(now))
+			share, disowned = max(share, own), disowned || shown
 		}
+		d.counts = counts
+		drivers[name] = d
 	}
-	return share
+	s.drivers, s.countedAt, s.counted = drivers, now, sent
+	return share, disowned && share == 0
 }
