@@ -35,6 +35,8 @@ func (h *hooks) BeLean() {
 	(*Table)(h).expireTimed()
 }
 
+func (h *hooks) BeExact() { h.exact = true }
+
 func (h *hooks) SnapshotOnce() tablehook.Snapshot {
 	s := (*Table)(h).Snapshot()
 	s.once = true

@@ -52,7 +52,7 @@ func (t *Table) Stats() Stats {
 		Limits: t.limits, Counts: t.counts, Room: t.Room(),
 		Sessions: t.slots.Len(), Lapsed: t.lapse.count, Yielded: t.yielded, Receipts: t.history.Len(), Protected: t.protected,
 		Horizon: t.horizon, Pressure: t.Pressure(), Frozen: t.frozen,
-		TableBytes: t.slots.Bytes() + t.rings.Bytes() + t.names.Bytes(), ReceiptBytes: t.history.Bytes() + t.earlier.Bytes() + t.spilled.Bytes() + t.stranded.Bytes(),
+		TableBytes: t.slots.Bytes() + t.rings.Bytes() + t.names.Bytes(), ReceiptBytes: t.history.Bytes() + t.earlier.Bytes() + t.spilled.Bytes() + t.stranded[ranSomething].Bytes() + t.stranded[ranNothing].Bytes(),
 	}
 }
 

@@ -18,7 +18,7 @@ type model struct {
 
 	upgraded          bool
 	revised           bool
-	lean              bool
+	lean, exact       bool
 	expired           time.Duration // the most that the clock, less the lease, has been since lean
 	guessed, requeued int           // registrations that were taken for one-off writes, and timed protections that held up forgetting
 	now, revisedAt    time.Duration // in log time
@@ -50,6 +50,7 @@ type modelCredential struct {
 	asked           time.Duration // while protected
 	askedAt         time.Duration // the same in log time
 	replies         int           // of the newest receipt
+	outran          bool          // a later request came for that receipt's session
 }
 
 func (s *modelSession) receipt() session.Receipt {
@@ -90,7 +91,7 @@ func (m *model) end(s *modelSession, waiting, protect bool) {
 		m.known = append(m.known, c)
 	}
 	if len(s.ran) > 0 {
-		c.receipts = append(c.receipts, s)
+		c.receipts, c.outran = append(c.receipts, s), false
 		c.protected, c.asked, c.askedAt = protect && s.yielded, s.lastUse, s.usedAt
 		c.timed = c.protected && m.hasRoom()
 		m.endTimed(c)
@@ -228,6 +229,7 @@ func (m *model) register(at session.Commit, r session.Registration) session.Admi
 			if old.nonce == r.Nonce {
 				a.Receipt = old.receipt()
 				m.askAfter(r.Credential, old.id)
+				c.outran = c.outran || m.exact && old == c.newest() && r.Requests > 0 && int(r.First)+r.Requests-1 > len(old.ran)
 			}
 		}
 		return a
@@ -312,7 +314,7 @@ func (m *model) guessesOneOff(at session.Commit, c *modelCredential, requests in
 	}
 	numbers, pause := int(at)-1-int(last.id), m.clock-c.asked
 	brief := numbers >= 2*m.limits.Slots && pause*time.Duration(2*m.limits.Slots) < 150*time.Millisecond*time.Duration(numbers)
-	guess := len(last.ran) >= 1 && len(last.ran) <= requests && int(last.id)-before >= numbers/2 && (!c.protected || pause >= 5*time.Second || brief)
+	guess := !c.outran && len(last.ran) >= 1 && len(last.ran) <= requests && int(last.id)-before >= numbers/2 && (!c.protected || pause >= 5*time.Second || brief)
 	if guess {
 		m.guessed++
 	}

@@ -29,12 +29,12 @@ func (t *Table) isOneOff(committed Commit, r *Registration, m *memory) bool {
 
 // writesAtOnce is that guess. A wrong one makes the next request wait for a round trip, and changes no outcome.
 func (t *Table) writesAtOnce(committed Commit, m *memory, requests int) bool {
-	// The last session must have had no more requests than these.
+	// The last session must have had no more requests than these, and none that came too late.
 	// The pause before the last session must have been about as long as the present one. Otherwise that session
 	// may have been the rest of a burst, which a wrong guess had divided.
 	last, before := m.kept[0].id, m.kept[1].id
 	numbers := ID(committed) - last
-	if ran := m.kept[0].watermark; ran == 0 || ran > RequestNum(requests) || last-before < numbers/2 {
+	if ran := m.kept[0].watermark; ran == 0 || ran > RequestNum(requests) || m.marks&outran != 0 || last-before < numbers/2 {
 		return false
 	}
 	pause := t.clock - m.lastUse
@@ -44,6 +44,16 @@ func (t *Table) writesAtOnce(committed Commit, m *memory, requests int) bool {
 	// A visit uses two commit numbers. So this is how long a slot would have lasted, had each visit in the pause taken one.
 	turnover := ID(2 * t.limits.Slots)
 	return numbers >= turnover && ID(pause)*turnover/numbers < ID(uselessStay)
+}
+
+// noteOutrun follows an Outdated registration. If that brings later requests for the session of the credential's
+// newest receipt, the next registration will bring them again, and needs a slot.
+func (t *Table) noteOutrun(r *Registration, memory flat.Ref) {
+	m := t.memoryAt(memory)
+	if last := &m.kept[0]; t.exact && last.id != 0 && last.nonce == r.Nonce && r.Requests > 0 && r.First+RequestNum(r.Requests-1) > last.watermark {
+		t.history.Edit(memory).marks |= outran
+		t.fold(uint64(last.id), uint64(outran))
+	}
 }
 
 // A OneOff is a Registration that yields, with its requests from 1 on: at most MaxOneOff, and at most its Window, which is in range.
@@ -73,6 +83,9 @@ func (t *Table) Passes(at Commit, r *OneOff) bool {
 	writer, last, promised := writerOf(&r.Nonce), &m.kept[0].nonce, t.isTimed(m)
 	// Nothing outside the credential's memory may be concerned: no slot, queue, piece, stranded session or spilled voucher.
 	if m.live || m.protection == queued || m.hasPieces() || !m.voucher.isOf(writer) && (r.Voucher > 0 || t.spilled.Len() > 0 || m.latest != m.kept[0].id) {
+		return false
+	}
+	if t.exact && (m.latest != m.kept[0].id || !r.finishes(last) && (promised || r.Finished != [flat.AbridgedSize]byte{})) {
 		return false
 	}
 	awaited := m.replies > 0 && writerOf(last) != writer || promised && t.unusedFor(r.Priority, m.lastUse, m.usedAt) < TakeoverIdle
@@ -112,7 +125,7 @@ func (t *Table) Pass(at Commit, r *OneOff, later []Checksum, value uint64) (_ Di
 	m.protection, m.lastUse, m.usedAt = timed, t.clock, t.logTime
 	t.countTimed(m, +1)
 	t.fold(uint64(t.clock), uint64(t.protected))
-	m.latest, m.replies, m.inRow, m.last.commit, m.last.value = ID(at), r.Requests, r.Requests > 1, t.commit, value
+	m.latest, m.replies, m.marks, m.last.commit, m.last.value = ID(at), r.Requests, inRow.when(r.Requests > 1), t.commit, value
 	if m.voucher.isOf(writerOf(&r.Nonce)) {
 		m.voucher.last = ID(at)
 	}

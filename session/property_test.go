@@ -136,6 +136,9 @@ func (x *trial) submit(t *rapid.T, r session.Registration) {
 	if r.Abridged = rapid.Bool().Draw(t, "abridged"); r.Abridged {
 		r.Finished = session.Abridge(r.Finished)
 	}
+	if x.model.exact && want.Decision == session.Outdated && !want.Receipt.Known {
+		want.Receipt = x.tables[0].PeekRegister(at-1, r).Receipt // it may be stranded, which the model lacks; it must be true all the same
+	}
 	for _, table := range x.tables {
 		equal(t, "peek", table.PeekRegister(at-1, r).Decision, want.Decision)
 		equal(t, "register", table.Register(at, r), want)
@@ -265,6 +268,13 @@ func (x *trial) beLean() {
 	x.advance(0)
 }
 
+func (x *trial) beExact() {
+	x.model.exact = true
+	for _, table := range x.tables {
+		tablehook.Of(table).BeExact()
+	}
+}
+
 // visit has a credential write once, as a meter does.
 func (x *trial) visit(t *rapid.T) {
 	r := session.Registration{Credential: x.drawKey(t), Nonce: x.nonce(), Since: x.commit, Window: rapid.SampledFrom([]int{1, 16}).Draw(t, "window"), Tenure: session.Yield}
@@ -349,8 +359,12 @@ func (x *trial) check(t *rapid.T) {
 			if want := m.receiptOf(s); want.Known || !m.lean { // a lean table also knows stranded sessions, which the model lacks
 				equal(t, "receipt", got, want)
 			}
-			if kept := table.AppendReplies(nil, s.key, s.id); !slices.Equal(kept, m.repliesOf(s)) {
-				t.Fatalf("the receipt keeps %v, want %v", kept, m.repliesOf(s))
+			kept, want := table.AppendReplies(nil, s.key, s.id), m.repliesOf(s)
+			if c := m.credential(s.key); m.exact && (!c.protected || c.newest() != s) { // when others go is checked with programs that share a credential
+				want = s.lastReplies(min(len(kept), 1) * s.window)
+			}
+			if !slices.Equal(kept, want) {
+				t.Fatalf("the receipt keeps %v, want %v", kept, want)
 			}
 			if got.Known {
 				equal(t, "a receipt against the truth", got, s.receipt())
@@ -415,7 +429,7 @@ func TestAgainstModel(t *testing.T) {
 	}
 }
 
-// TestLeanRulesAgainstModel is the same for the rules of format 7, which it may turn to with protections in the queue.
+// TestLeanRulesAgainstModel is the same for the rules of formats 7 and 8, which it may turn to with protections in the queue.
 // Its tables have room at first, and become crowded as credentials come or the limit falls.
 func TestLeanRulesAgainstModel(t *testing.T) {
 	guessed, requeued := 0, 0
@@ -428,9 +442,13 @@ func TestLeanRulesAgainstModel(t *testing.T) {
 			x.upgrade()
 			x.revise()
 			leanAt := rapid.IntRange(0, 1).Draw(t, "lean")
+			exactAt := rapid.IntRange(leanAt, 6).Draw(t, "exact")
 			for round := range 6 {
 				if round == leanAt {
 					x.beLean()
+				}
+				if round == exactAt {
+					x.beExact()
 				}
 				t.Repeat(map[string]func(*rapid.T){
 					"visit": x.visit, "another visit": x.visit, "a third": x.visit, "register": x.register, "register again": x.registerAgain,

@@ -98,8 +98,8 @@ func (t *Table) release(r flat.Ref, finished bool) {
 		m.protection = unprotected
 		t.fold(uint64(m.latest), uint64(t.protected))
 	}
-	if finished && t.history.At(r).replies > 0 {
-		t.dropReplies(t.history.Edit(r))
+	if m := t.history.At(r); finished && m.replies > 0 {
+		t.dropReplies(m.kept[0].id, &t.history.Edit(r).keptReplies)
 	}
 }
 

@@ -36,19 +36,42 @@ type memory struct {
 	horizon ID      // above this, every ended session that ran anything is in kept
 	kept    [2]stub // newest first; id is 0 where there is none
 	voucher voucher // of the last writer with one whose session ended; any others are in Table.spilled
-	refused [2]uint16
-	live    bool // the credential has a slot; a snapshot leaves this out
 
 	// Of kept[0].
-	replies    uint8      // how many it keeps: the last is here, and any others in Table.earlier
-	inRow      bool       // unless each of several has the commit number and the value after those of the one before
-	protection protection // while that lasts it is not forgotten, nor are its replies
-	last       outcome
-	lastUse    time.Duration // while it is protected
-	usedAt     time.Duration // likewise; see slot.usedAt
+	keptReplies
+	lastUse time.Duration // while it is protected
+	usedAt  time.Duration // likewise; see slot.usedAt
 }
 
-// stub is a stored receipt, less the bits in memory.refused, which pack better there.
+// keptReplies are those of a receipt. The fields that only a memory uses are here because they would cost eight bytes there.
+type keptReplies struct {
+	last    outcome
+	refused uint16 // see Receipt
+	replies uint8  // how many it keeps: the last is here, and any others in Table.earlier
+	marks   marks
+
+	refusedBefore uint16     // in kept[1]
+	protection    protection // while that lasts the receipt is not forgotten, nor are its replies
+	live          bool       // the credential has a slot; a snapshot leaves this out
+}
+
+type marks uint8
+
+const (
+	inRow        marks = 1 << iota // each of several replies has the commit number and the value after those of the one before
+	outran                         // a request came for the session after it had ended
+	emptyAwaited                   // the credential's latest session ran nothing, and last holds its nonce
+	finishedWith                   // its writer has finished with that session, or with this stranded one
+)
+
+func (m marks) when(set bool) marks {
+	if !set {
+		return 0
+	}
+	return m
+}
+
+// stub is a stored receipt, less its refusals, which pack better in keptReplies.
 type stub struct {
 	nonce     Nonce
 	id        ID
@@ -56,7 +79,15 @@ type stub struct {
 	digest    Digest
 }
 
-func (m *memory) receipt(i int) Receipt { return m.kept[i].receipt(m.refused[i]) }
+func (m *memory) receipt(i int) Receipt { return m.kept[i].receipt(*m.refusals(i)) }
+
+// refusals returns those of kept[i].
+func (m *memory) refusals(i int) *uint16 {
+	if i == 0 {
+		return &m.refused
+	}
+	return &m.refusedBefore
+}
 
 func (s *stub) receipt(refused uint16) Receipt {
 	return Receipt{Known: true, Session: s.id, Nonce: s.nonce, Watermark: s.watermark, Refused: refused, Digest: s.digest}
@@ -125,17 +156,21 @@ func (t *Table) remember(credential *Key, s *slot, how ending) {
 	} else {
 		m = t.use(r)
 	}
-	if t.strands {
-		t.findStranded(credential, m, s, how)
+	if t.exact {
+		t.strandUnfinished(credential, m, s)
+	} else if t.strands {
+		t.guessStranded(credential, m, s, how)
 	}
 	m.latest, m.live = s.id, false
 	t.noteInVoucher(credential, m, s)
 	if s.watermark > 0 {
-		t.dropReplies(m)
+		t.dropReplies(m.kept[0].id, &m.keptReplies)
 		m.keep(&s.nonce, s.id, s.watermark, s.digest, s.refused)
 		if t.upgraded && how != finished {
 			t.keepReplies(m, s)
 		}
+	} else if t.exact {
+		m.noteEmpty(&s.nonce, how != finished)
 	}
 	if s.ring != 0 {
 		t.rings.Free(s.ring)
@@ -149,8 +184,8 @@ func (t *Table) remember(credential *Key, s *slot, how ending) {
 // keep adds a receipt, and drops the oldest.
 func (m *memory) keep(nonce *Nonce, id ID, watermark RequestNum, digest Digest, refused uint16) {
 	k := &m.kept[0]
-	m.horizon, m.kept[1], m.refused[1] = max(m.horizon, m.kept[1].id), *k, m.refused[0]
-	k.nonce, k.id, k.watermark, k.digest, m.refused[0] = *nonce, id, watermark, digest, refused
+	m.horizon, m.kept[1], m.refusedBefore, m.marks = max(m.horizon, m.kept[1].id), *k, m.refused, m.marks&^outran
+	k.nonce, k.id, k.watermark, k.digest, m.refused = *nonce, id, watermark, digest, refused
 }
 
 func (t *Table) foldMemory(m *memory) {
@@ -164,7 +199,7 @@ func (t *Table) forgetOldest() {
 	r := t.oldestUnprotected()
 	m := t.history.Edit(r)
 	t.horizon = max(t.horizon, m.latest)
-	t.dropReplies(m)
+	t.dropPieces(m.kept[0].id, &m.keptReplies)
 	t.spareVoucher(t.history.KeyAt(r), m)
 	t.history.Remove(r)
 	t.counts.Forgotten++

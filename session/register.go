@@ -108,6 +108,7 @@ func (t *Table) RegisterInto(a *Admission, at Commit, r *Registration) {
 		a.Session = t.pass(r, o.memory)
 	case Outdated:
 		t.askedAfter(&r.Credential, a.Receipt.Session)
+		t.noteOutrun(r, o.memory)
 		t.counts.Outdated++
 	case Busy, Full:
 		t.counts.Deferred++
@@ -128,6 +129,9 @@ func (t *Table) markLive(credential *Key, likely flat.Ref) flat.Ref {
 
 // makeRoom ends what the credential had before, and any session in the way.
 func (t *Table) makeRoom(r *Registration, o occupants) {
+	if t.exact {
+		t.noteFinished(r, o)
+	}
 	if o.memory != 0 {
 		t.release(o.memory, r.finishes(&t.history.At(o.memory).kept[0].nonce))
 	}
@@ -174,7 +178,7 @@ func (t *Table) admit(a *Admission, committed Commit, r *Registration) occupants
 		a.Session, a.Window = s.id, int(s.window)
 		t.vouch(a, r)
 	case Outdated:
-		a.Receipt = t.orStranded(t.memoryAt(o.memory).byNonce(r.Nonce, r.Since), &r.Credential, func(s *stub) bool { return s.watermark > 0 && s.nonce == r.Nonce })
+		a.Receipt = t.orStranded(t.memoryAt(o.memory).byNonce(r.Nonce, r.Since), &r.Credential, func(s *stub) bool { return s.hasNonce() && s.nonce == r.Nonce })
 		t.vouch(a, r)
 	case Busy, Full, SinceAhead, BadWindow, NeedsFirst:
 	}

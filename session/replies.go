@@ -43,26 +43,27 @@ func (t *Table) keepReplies(m *memory, s *slot) {
 		return
 	}
 	packed, next := make([]byte, 0, maxPieces*pieceBytes), m.last
-	m.inRow = t.lean
+	row := t.lean
 	for age := RequestNum(1); age < s.replies(); age++ {
 		_, reply := t.reply(s, age)
-		m.inRow = m.inRow && next == outcome{reply.Commit + 1, reply.Value + 1}
+		row = row && next == outcome{reply.Commit + 1, reply.Value + 1}
 		packed = binary.AppendVarint(binary.AppendUvarint(packed, uint64(next.commit-reply.Commit)), int64(next.value-reply.Value))
 		next = outcome{reply.Commit, reply.Value}
 	}
-	for i := 0; len(packed) > 0 && !m.inRow; i++ {
+	m.marks |= inRow.when(row)
+	for i := 0; len(packed) > 0 && !row; i++ {
 		_, p := t.earlier.Add(new(pieceKey(s.id, i)))
 		p.length = uint8(copy(p.packed[:], packed))
 		packed = packed[p.length:]
 	}
 }
 
-func (m *memory) hasPieces() bool { return m.replies > 1 && !m.inRow }
+func (k *keptReplies) hasPieces() bool { return k.replies > 1 && k.marks&inRow == 0 }
 
-// pieces yields those of m's newest receipt, in order. The caller may remove them.
-func (t *Table) pieces(m *memory, yield func(flat.Ref)) {
-	for i, more := 0, m.hasPieces(); more; i++ {
-		r := t.earlier.Find(new(pieceKey(m.kept[0].id, i)))
+// pieces yields those of session id, in order. The caller may remove them.
+func (t *Table) pieces(id ID, k *keptReplies, yield func(flat.Ref)) {
+	for i, more := 0, k.hasPieces(); more; i++ {
+		r := t.earlier.Find(new(pieceKey(id, i)))
 		if r == 0 {
 			return
 		}
@@ -71,9 +72,11 @@ func (t *Table) pieces(m *memory, yield func(flat.Ref)) {
 	}
 }
 
-func (t *Table) dropReplies(m *memory) {
-	t.pieces(m, t.earlier.Remove)
-	m.replies, m.inRow, m.last = 0, false, outcome{}
+func (t *Table) dropPieces(id ID, k *keptReplies) { t.pieces(id, k, t.earlier.Remove) }
+
+func (t *Table) dropReplies(id ID, k *keptReplies) {
+	t.dropPieces(id, k)
+	k.replies, k.marks, k.last = 0, k.marks&^inRow, outcome{}
 }
 
 // AppendReplies appends the replies that the receipt of credential's session id
@@ -81,17 +84,22 @@ func (t *Table) dropReplies(m *memory) {
 // a receipt, they are the caller's own only if its Digest is.
 func (t *Table) AppendReplies(replies []Reply, credential Key, id ID) []Reply {
 	m := t.recall(&credential)
-	if m.kept[0].id != id {
-		return replies
+	k := &m.keptReplies
+	if m.kept[0].id != id || m.replies == 0 {
+		s, _ := t.findStranded(&credential, func(s *stub) bool { return s.id == id })
+		if s == nil {
+			return replies
+		}
+		k = &s.keptReplies
 	}
 	packed := make([]byte, 0, maxPieces*pieceBytes)
-	t.pieces(m, func(r flat.Ref) { packed = append(packed, t.earlier.At(r).bytes()...) })
-	start, o := len(replies), m.last
-	for age := range m.replies {
-		replies = append(replies, Reply{Commit: o.commit, Value: o.value, Refused: m.refused[0]>>age&1 == 1})
+	t.pieces(id, k, func(r flat.Ref) { packed = append(packed, t.earlier.At(r).bytes()...) })
+	start, o := len(replies), k.last
+	for age := range k.replies {
+		replies = append(replies, Reply{Commit: o.commit, Value: o.value, Refused: k.refused>>age&1 == 1})
 		commits, n := binary.Uvarint(packed)
 		values, more := binary.Varint(packed[max(0, n):])
-		if m.inRow {
+		if k.marks&inRow != 0 {
 			commits, values = 1, 1
 		}
 		o, packed = outcome{o.commit - Commit(commits), o.value - uint64(values)}, packed[max(0, n)+max(0, more):]

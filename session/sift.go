@@ -12,7 +12,7 @@ func (h *hooks) SiftReceipts(s *flat.Sieve, steps int, gone func(credential *Key
 	}, func(r flat.Ref) {
 		m := t.history.Edit(r)
 		t.countTimed(m, -1) // it can outlast its lease by a period
-		if t.dropReplies(m); m.voucher.end != 0 {
+		if t.dropPieces(m.kept[0].id, &m.keptReplies); m.voucher.end != 0 {
 			t.vouchers--
 		}
 		t.fold(uint64(m.latest), uint64(t.vouchers))

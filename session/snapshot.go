@@ -55,6 +55,12 @@ import (
 // reply kept is followed by whether they are in a row, and so have no pieces. It adds to the end of:
 //
 //	the counts: | first period |
+//
+// In version 7 a credential's field protected has its marks (see receipt.go), but for inRow, from bit 2 up. It adds to the end of:
+//
+//	a credential's replies: | nonce 16, if its latest session ran nothing and is awaited |
+//	stranded:               | finished with | replies kept | in a row, if several | commit and value of the last, if any |
+//	the whole:              | the stranded sessions that ran nothing, like the others |
 const (
 	firstVersion    = 1
 	upgradedVersion = 2
@@ -62,6 +68,7 @@ const (
 	voucherVersion  = 4
 	strandedVersion = 5
 	leanVersion     = 6
+	exactVersion    = 7
 )
 
 // Snapshot is an unchanging image of a Table. Any one goroutine may use it.
@@ -74,7 +81,7 @@ type Snapshot struct {
 	earlier flat.LRUView[piece]
 	spilled flat.LRUView[spilledVoucher]
 
-	stranded flat.LRUView[strandedSessions]
+	stranded [strandedLists]flat.LRUView[strandedSessions]
 
 	once bool // it will be written only once
 }
@@ -84,10 +91,14 @@ type Snapshot struct {
 // the table goes on growing by those copies.
 func (t *Table) Snapshot() *Snapshot {
 	t.requireNonePassing()
-	return &Snapshot{
+	s := &Snapshot{
 		header: t.header, slots: t.slots.Freeze(), rings: t.rings.Freeze(), names: t.names.Freeze(),
-		history: t.history.Freeze(), earlier: t.earlier.Freeze(), spilled: t.spilled.Freeze(), stranded: t.stranded.Freeze(),
+		history: t.history.Freeze(), earlier: t.earlier.Freeze(), spilled: t.spilled.Freeze(),
 	}
+	for list := range t.stranded {
+		s.stranded[list] = t.stranded[list].Freeze()
+	}
+	return s
 }
 
 // Release ends the snapshot, which must not be written afterwards.
@@ -98,7 +109,9 @@ func (s *Snapshot) Release() {
 	s.history.Release()
 	s.earlier.Release()
 	s.spilled.Release()
-	s.stranded.Release()
+	for list := range s.stranded {
+		s.stranded[list].Release()
+	}
 }
 
 // WriteTo writes the snapshot in the form that Load reads.
@@ -146,7 +159,10 @@ func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
 		s.encodeSpilled(e)
 	}
 	if s.strands {
-		s.encodeStranded(e)
+		s.encodeStranded(e, &s.stranded[ranSomething])
+	}
+	if s.exact {
+		s.encodeStranded(e, &s.stranded[ranNothing])
 	}
 	return e.Flush()
 }
@@ -197,7 +213,10 @@ func Load(r *bufio.Reader) (*Table, error) {
 		t.decodeSpilled(d, vouchers)
 	}
 	if t.strands {
-		t.decodeStranded(d)
+		t.decodeStranded(d, &t.stranded[ranSomething])
+	}
+	if t.exact {
+		t.decodeStranded(d, &t.stranded[ranNothing])
 	}
 	if err := d.Err(); err != nil {
 		return nil, fmt.Errorf("session table: %w", err)
@@ -264,6 +283,8 @@ func refusals(d *flat.Decoder) uint16 { return uint16(d.AtMost("a set of refusal
 
 func (h *header) encode(e *flat.Encoder) {
 	switch {
+	case h.exact:
+		e.Uint(exactVersion)
 	case h.lean:
 		e.Uint(leanVersion)
 	case h.strands:
@@ -306,12 +327,13 @@ func (h *header) encode(e *flat.Encoder) {
 
 func (h *header) decode(d *flat.Decoder) {
 	version := d.Uint()
-	h.lean = version == leanVersion
+	h.exact = version == exactVersion
+	h.lean = version == leanVersion || h.exact
 	h.strands = version == strandedVersion || h.lean
 	h.revised = version == revisedVersion || version == voucherVersion || h.strands
 	h.upgraded = version == upgradedVersion || h.revised
 	if !h.upgraded && version != firstVersion {
-		d.Fail("format version %d is not supported; this build reads versions %d to %d", version, firstVersion, leanVersion)
+		d.Fail("format version %d is not supported; this build reads versions %d to %d", version, firstVersion, exactVersion)
 	}
 	h.limits.Slots = int(d.AtMost("the slot limit", MaxSlots))
 	h.limits.Lease = duration(d)
@@ -404,7 +426,7 @@ func (m *memory) encode(e *flat.Encoder, commits *commitCoder) {
 		e.Raw(s.nonce[:])
 		commits.write(e, uint64(s.id))
 		e.Uint(uint64(s.watermark))
-		e.Uint(uint64(m.refused[i]))
+		e.Uint(uint64(*m.refusals(i)))
 		e.Word(uint64(s.digest))
 	}
 }
@@ -420,7 +442,7 @@ func (m *memory) decode(d *flat.Decoder, commits *commitCoder) {
 			d.Fail("a receipt has no session number")
 		}
 		s.watermark = RequestNum(d.Uint())
-		m.refused[i] = refusals(d)
+		*m.refusals(int(i)) = refusals(d)
 		s.digest = Digest(d.Word())
 	}
 }

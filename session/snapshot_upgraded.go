@@ -31,26 +31,46 @@ func (t *Table) decodeTenure(d *flat.Decoder, r flat.Ref, s *slot) {
 }
 
 func (m *memory) encodeProtection(e *flat.Encoder, commits *commitCoder, lean bool) {
-	e.Uint(uint64(m.protection))
+	e.Uint(uint64(m.protection) | uint64(m.marks&^inRow)<<protectionBits)
 	if m.protection != unprotected {
 		e.Uint(uint64(m.lastUse))
 	}
-	e.Uint(uint64(m.replies))
-	if lean && m.replies > 1 {
-		e.Bool(m.inRow)
+	if m.encodeReplies(e, commits, lean); m.marks&emptyAwaited != 0 {
+		nonce, _ := m.awaitedNonce()
+		e.Raw(nonce[:])
 	}
-	if m.replies > 0 {
-		commits.write(e, uint64(m.last.commit))
-		e.Uint(m.last.value)
+}
+
+const protectionBits = 2
+
+func (k *keptReplies) encodeReplies(e *flat.Encoder, commits *commitCoder, lean bool) {
+	e.Uint(uint64(k.replies))
+	if lean && k.replies > 1 {
+		e.Bool(k.marks&inRow != 0)
+	}
+	if k.replies > 0 {
+		commits.write(e, uint64(k.last.commit))
+		e.Uint(k.last.value)
+	}
+}
+
+func (k *keptReplies) decodeReplies(d *flat.Decoder, commits *commitCoder, lean bool, watermark RequestNum) {
+	k.replies = uint8(d.AtMost("a receipt's replies", uint64(min(MaxWindow, watermark))))
+	k.marks |= inRow.when(lean && k.replies > 1 && d.Bool())
+	if k.replies > 0 {
+		k.last = outcome{Commit(commits.read(d)), d.Uint()}
 	}
 }
 
 func (t *Table) decodeProtection(d *flat.Decoder, r flat.Ref, m *memory, commits *commitCoder) {
-	most := queued
-	if t.lean {
-		most = timed
+	most := uint64(queued)
+	if t.exact {
+		most = uint64(outran|finishedWith)<<protectionBits | uint64(timed)
+	} else if t.lean {
+		most = uint64(timed)
 	}
-	switch m.protection = protection(d.AtMost("a kind of protection", uint64(most))); m.protection {
+	field := d.AtMost("a kind of protection", most)
+	switch m.protection, m.marks = protection(field%(1<<protectionBits)), marks(field>>protectionBits)&^inRow; m.protection {
 	case queued:
 		m.lastUse = duration(d)
 		t.history.SetAside(r)
@@ -62,11 +82,14 @@ func (t *Table) decodeProtection(d *flat.Decoder, r flat.Ref, m *memory, commits
 		}
 		t.countTimed(m, +1)
 	case unprotected:
+	default:
+		d.Fail("protection %d is not known", m.protection)
 	}
-	m.replies = uint8(d.AtMost("a receipt's replies", uint64(min(MaxWindow, m.kept[0].watermark))))
-	m.inRow = t.lean && m.replies > 1 && d.Bool()
-	if m.replies > 0 {
-		m.last = outcome{Commit(commits.read(d)), d.Uint()}
+	if m.decodeReplies(d, commits, t.lean, m.kept[0].watermark); m.marks&emptyAwaited != 0 {
+		if m.replies > 0 {
+			d.Fail("a credential has replies beside an awaited session")
+		}
+		m.noteEmpty(new(d.Key()), true)
 	}
 }
 

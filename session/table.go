@@ -32,7 +32,7 @@ type Table struct {
 	earlier flat.LRU[piece]  // the receipts' replies before the last
 	spilled spill            // the vouchers that are not in history
 
-	stranded flat.LRU[strandedSessions] // by credential
+	stranded [strandedLists]flat.LRU[strandedSessions] // by credential
 	lapse    lapseCount
 
 	yielded   int // how many are set aside in slots
@@ -71,6 +71,8 @@ type header struct {
 
 	lean        bool   // it follows inplace.go and oneoff.go, and its snapshots are of version 6
 	firstPeriod period // the timed protections of earlier ones have ended
+
+	exact bool // it follows unfinished.go, learns from a wrong guess in oneoff.go, and its snapshots are of version 7
 }
 
 // slot is a live session.
@@ -195,10 +197,15 @@ func (t *Table) Close(at Commit, credential Key, id ID) bool {
 	r := t.find(&credential, id)
 	if r != 0 {
 		t.end(r, finished, &t.counts.Closed)
-	} else if m := t.history.Find(&credential); m != 0 && t.history.At(m).kept[0].id == id {
+		return true
+	}
+	if m := t.history.Find(&credential); m != 0 && t.history.At(m).kept[0].id == id {
 		t.release(m, true)
 	}
-	return r != 0
+	if t.exact {
+		t.noteClosed(&credential, id)
+	}
+	return false
 }
 
 // End is Close on an operator's behalf. The client learns of it from its next

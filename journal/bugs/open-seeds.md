@@ -12,4 +12,4 @@ Seed 840137330 at `aa791f6d` never commits a command of its own set-up. Sites ar
 
 ## A fence that only the candidate has
 
-`harrowgate-sim -focus gateways -replay 1` fails at `4935ae46`: "kept op 18, which has a deadline, though its voters knew that it was never committed". Op 19, which was not committed either, fences replicas 1 and 3. The candidate has that entry, so it does not count those two as witnesses. The oracle means to leave fenced voters out too, but goes only by the rosters in members' votes, and the candidate's own vote is sent to nobody. So this looks like a gap in the oracle. Neither has been changed.
+`harrowgate-sim -focus gateways -replay 1` fails at `4935ae46`: "kept op 18, which has a deadline, though its voters knew that it was never committed". Op 19, which was not committed either, fences replicas 1 and 3. The candidate has that entry, so it does not count those two as witnesses. The oracle means to leave fenced voters out too, but goes only by the rosters in members' votes, and the candidate's own vote is sent to nobody. It was a gap in the oracle, which now also takes the roster of the candidate's last entry, as the candidate does. The seed passes. A voter that this entry fences has no vote that counts, so the promise about what the voters could show is as it was.

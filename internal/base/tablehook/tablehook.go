@@ -54,6 +54,9 @@ type Hooks interface {
 	// BeLean gives such a table the rules of cluster format 7: a one-off write evicts nobody, and credentials
 	// are kept in order of use only while the table is crowded.
 	BeLean()
+	// BeExact gives such a table the rules of cluster format 8: it knows which sessions their writers have
+	// finished with, keeps the replies of the others, and does not repeat a wrong guess that a write is one-off.
+	BeExact()
 	// SnapshotOnce returns a snapshot that may be written only once, and so costs the table fewer copies.
 	SnapshotOnce() Snapshot
 	// SiftReceipts is flat.Sift for what the table remembers of credentials that have gone to another table.

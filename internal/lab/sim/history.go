@@ -42,6 +42,9 @@ func (o *oracle) learn(e vsr.Entry, answers []byte) map[*credential]bool {
 			if cred.owed != nil && cred.owed.number == closing.Session {
 				cred.owed = nil
 			}
+			if cred.ousted != nil && cred.ousted.number == closing.Session {
+				cred.ousted = nil
+			}
 		case cmd.DecodeSubmit(&submit) != nil || frame == nil || answer.Decode(frame.Body()) != nil:
 			o.w.failf("op %d holds a submit or gives an answer that is malformed", e.Op)
 		case answer.Result == wire.OK || answer.Result == wire.Registered:

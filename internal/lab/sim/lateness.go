@@ -35,6 +35,7 @@ type overrun struct {
 // An origin is how an entry was made.
 type origin struct {
 	vsr.Header
+	roster    *vsr.Roster // of the log that ends with it, or nil
 	at        time.Duration
 	by        *process
 	timed     bool          // it has a write with a deadline that it would not refuse
@@ -54,6 +55,11 @@ func newCommitHistory() commitHistory {
 func (m *machine) noteProposed(e *vsr.Entry) {
 	o := m.w.oracle
 	made := &origin{Header: e.Header, at: m.w.now, by: m.process}
+	if parent := o.made[e.Parent]; e.Kind == vsr.KindRoster {
+		made.roster = new(e.Roster())
+	} else if parent != nil {
+		made.roster = parent.roster
+	}
 	usual := min(2*o.slowest[e.View], 4*time.Second)
 	if last := o.overran[m.process]; m.w.now-last.at < time.Minute {
 		usual = max(usual, last.allowed)
@@ -130,9 +136,13 @@ func (o *oracle) hearVote(from int, vote *vsr.Vote) {
 }
 
 // voters returns the runs that voted for a view. One that is fenced, or that a cold start has left out, takes itself for a member, but is none.
-func (o *oracle) voters(view vsr.View) (runs []*process) {
+// The candidate's own vote is sent to nobody, so its roster is that of the last entry of its log.
+func (o *oracle) voters(view vsr.View, last *origin) (runs []*process) {
 	for _, b := range o.ballots[view] {
 		var newest vsr.Incarnation
+		if last.roster != nil {
+			newest = last.roster[b.from]
+		}
 		for _, other := range o.ballots[view] {
 			if run := other.roster[b.from]; newest.Since.Before(run.Since) {
 				newest = run
@@ -148,7 +158,7 @@ func (o *oracle) voters(view vsr.View) (runs []*process) {
 // checkInheritance requires a new view not to begin with an entry that has a deadline, if its voters knew that it was never committed.
 func (m *machine) checkInheritance(view vsr.View, last *origin) {
 	o := m.w.oracle
-	voters := o.voters(view)
+	voters := o.voters(view, last)
 	if o.outside[m.process] != view {
 		voters = append(voters, m.process)
 	}

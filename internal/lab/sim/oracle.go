@@ -98,6 +98,7 @@ type credential struct {
 	shared   bool // it has been cloned or reset
 	live     *sessionHistory
 	owed     *sessionHistory // its last session, if that yielded and has not been closed
+	ousted   *sessionHistory // the last such that another followed, without naming it as finished
 	latest   wire.SessionID
 	byNonce  map[wire.Nonce]*sessionHistory
 

@@ -24,10 +24,12 @@ func TestATableThatFillsAndForgetsUnderFaults(t *testing.T) {
 	}
 }
 
-// Only a credential's newest receipt keeps replies. Random faults hardly ever leave a gateway with the older one.
+// In format 7 only a credential's newest receipt keeps replies. Random faults hardly ever leave a gateway with the older one.
 func TestAGatewayLearnsFromItsOlderReceiptThatAWriteRan(t *testing.T) {
 	t.Parallel()
-	w := script(t, calmPlan(), func(w *World, _ []*machine) {
+	p := calmPlan()
+	p.UpgradeBy = year
+	w := script(t, p, func(w *World, _ []*machine) {
 		d := w.devices[0]
 		unanswered := d.write(topics[0])
 		w.until("the write ran", func() bool { return unanswered.commit != 0 })
@@ -47,6 +49,21 @@ func TestAGatewayLearnsFromItsOlderReceiptThatAWriteRan(t *testing.T) {
 	if got := w.Paths["write: known by receipt"]; got != 1 {
 		t.Errorf("%d writes were known by a receipt alone", got)
 	}
+}
+
+// Seeds are too short for one program to take a credential over from another, and for that one to return.
+func TestAGatewayGetsItsReplyThoughOtherProgramsHaveUsedItsCredential(t *testing.T) {
+	t.Parallel()
+	p := calmPlan()
+	p.Leasing, p.Limits.Receipts, p.Limits.Lease = 0, ampleReceipts, time.Minute
+	script(t, p, func(w *World, _ []*machine) {
+		d := w.devices[1]
+		wr := w.loseAnswer(d)
+		w.otherPrograms(d, 3)
+		d.boot()
+		w.expectOutcome(wr, gateway.Acknowledged)
+		w.expect(w.Paths["table: replies from a session that another has ousted"] > 0, "it asked within a lease")
+	})
 }
 
 // Every answer is lost for several leases, while more gateways come and go than there are receipts.

@@ -92,8 +92,8 @@ func (w *World) loseAnswer(d *device) *write {
 
 func TestAVoucherDoesNotDenyAWriteThatRan(t *testing.T) {
 	t.Parallel()
-	// Its receipt outlasts programs that finish, and is pushed out by so many that are cut off.
-	for cutOff, want := range map[int]gateway.Status{0: gateway.ReplyLost, 8: gateway.Unknown} {
+	// Its receipt and reply outlast programs that finish, and are pushed out by so many that are cut off.
+	for cutOff, want := range map[int]gateway.Status{0: gateway.Acknowledged, 8: gateway.Unknown} {
 		voucherStory(t, 64, func(w *World, d *device) {
 			wr := w.loseAnswer(d)
 			w.otherPrograms(d, 1)

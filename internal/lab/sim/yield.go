@@ -45,6 +45,11 @@ func (o *oracle) learnTenure(e vsr.Entry, s *sessionHistory, submit *wire.Submit
 	if old := cred.owed; o.owes(e, old) && !old.isNamed(submit.Finished) && e.Time-old.active < session.TakeoverIdle {
 		o.w.failf("P2: session %d opened %v after session %d was used, which is not finished", s.number, e.Time-old.active, old.number)
 	}
+	if old := cred.owed; o.owes(e, old) && wire.Format(e.Format).Has(rule.UnfinishedSessions) && !old.isNamed(submit.Finished) && o.w.plan.Limits.Receipts >= ampleReceipts {
+		cred.ousted = old
+	} else if cred.ousted != nil && cred.ousted.isNamed(submit.Finished) {
+		cred.ousted = nil
+	}
 	s.yielded, s.keepsReplies, cred.owed = answer.Yielded || answer.Ended, wire.Format(e.Format) >= wire.Format2, nil
 	switch {
 	case s.yielded && submit.Tenure == wire.Lease:
@@ -64,7 +69,10 @@ func (o *oracle) learnTenure(e vsr.Entry, s *sessionHistory, submit *wire.Submit
 
 // learnRefusal checks a logged answer that ran nothing.
 func (o *oracle) learnRefusal(e vsr.Entry, cred *credential, submit *wire.Submit, answer *wire.Answer) {
-	s := cred.owed
+	s, kind := cred.owed, "a protected receipt"
+	if old := cred.ousted; old != nil && (submit.Session == old.number || cred.byNonce[submit.Nonce] == old) {
+		s, kind = old, "a session that another has ousted"
+	}
 	switch answer.Result {
 	case wire.RetryLater:
 		if submit.Tenure != wire.Lease && answer.Pressure && o.w.plan.Limits.Receipts >= ampleReceipts {
@@ -78,7 +86,7 @@ func (o *oracle) learnRefusal(e vsr.Entry, cred *credential, submit *wire.Submit
 			o.w.failf("P2: session %d yielded with %d replies, and %v later %d are left", s.number, want, e.Time-s.active, len(answer.Replies))
 		}
 		s.active = e.Time
-		o.w.count("table: replies from a protected receipt", 1)
+		o.w.count("table: replies from "+kind, 1)
 	}
 }
 

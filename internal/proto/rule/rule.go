@@ -272,4 +272,9 @@ const (
 
 	SplitDropsOnlyOthers Rule = 8 // a split prunes nothing of a gateway that stays by a list, or whose name is also a consumer's
 	MQTTRolesApart       Rule = 8 // a gateway and a consumer of one name have separate MQTT sessions
+
+	// The client table.
+
+	UnfinishedSessions Rule = 8 // the table keeps the receipts and replies of just those sessions that their writers have not finished with
+	WrongGuessOnce     Rule = 8 // after a wrong guess that a write is one-off, the credential's next session gets a slot
 )

@@ -18,7 +18,7 @@ type twin struct {
 	passed int // by Pass
 }
 
-func newTwin(t *testing.T, limits session.Limits) *twin {
+func newTwin(t *testing.T, limits session.Limits, exact bool) *twin {
 	table, err := session.New(limits)
 	if err != nil {
 		t.Fatal(err)
@@ -26,7 +26,9 @@ func newTwin(t *testing.T, limits session.Limits) *twin {
 	hooks := tablehook.Of(table)
 	hooks.CompactSnapshots()
 	hooks.KeepStranded()
-	hooks.BeLean()
+	if hooks.BeLean(); exact {
+		hooks.BeExact()
+	}
 	return &twin{Table: table}
 }
 
@@ -38,7 +40,7 @@ func (x *twin) submit(at session.Commit, r *session.Registration, refused, scatt
 		Credential: r.Credential, Nonce: r.Nonce, Since: r.Since, Voucher: r.Voucher, Checksum: session.Checksum(at),
 		Finished: [4]byte(r.Finished[:]), Place: uint32(at % 7), Window: uint8(r.Window), Requests: uint8(r.Requests), Priority: r.Priority,
 	}
-	if quick && !refused && !scattered && r.Tenure == session.Yield && r.Requests >= 1 && r.Requests <= r.Window && x.Passes(at, &one) {
+	if quick && !refused && !scattered && r.Tenure == session.Yield && r.First == 1 && r.Requests >= 1 && r.Requests <= r.Window && x.Passes(at, &one) {
 		x.passed++
 		digest, voucher := x.Pass(at, &one, []session.Checksum{one.Checksum + 1, one.Checksum + 2}[:r.Requests-1], value)
 		return Passed(nil, x.Table, session.ID(at), &one, value, digest, voucher)
@@ -64,12 +66,13 @@ func (x *twin) image(t *testing.T) []byte {
 // Most visits are a meter's usual one. Each of the ways to differ from that is rare, so that it often comes alone.
 func TestPassGivesTheAnswersAndStateOfTheGeneralWay(t *testing.T) {
 	passed, all := 0, 0
-	for seed := range uint64(200) {
+	for seed := range uint64(400) {
 		random := rand.New(rand.NewPCG(seed, 7))
 		rare := func() bool { return random.IntN(12) == 0 }
 		limits := session.Limits{Slots: 1 + random.IntN(2), Lease: time.Duration(1+random.IntN(8)) * time.Second, Receipts: 32}
-		quick, general, last := newTwin(t, limits), newTwin(t, limits), map[session.Key]session.Nonce{}
+		quick, general, last := newTwin(t, limits, seed >= 200), newTwin(t, limits, seed >= 200), map[session.Key]session.Nonce{}
 		var now time.Duration
+		beforeLast := map[session.Key]session.Nonce{}
 		for at := session.Commit(10); at < 1500; at += 5 {
 			key := session.Key{byte(random.IntN(6))}
 			r := session.Registration{
@@ -80,6 +83,7 @@ func TestPassGivesTheAnswersAndStateOfTheGeneralWay(t *testing.T) {
 				func() { r.Nonce[0] = 2 }, func() { r.Finished = session.Nonce{} }, func() { r.Requests = random.IntN(4) }, func() { r.Priority = true },
 				func() { r.Voucher = time.Duration(random.IntN(2)) * time.Hour }, func() { r.Tenure = session.Lease }, func() { r.Since -= 9 },
 				func() { r.Since, r.Bars = at+session.Commit(random.IntN(3)), true }, func() { r.Nonce, r.Finished = last[key], session.Nonce{9} },
+				func() { r.Finished = session.Abridge(beforeLast[key]) }, func() { r.Nonce, r.Since, r.First = last[key], 1, 2 },
 				func() { now += time.Duration(random.IntN(6000)) * time.Millisecond }, func() { limits.Receipts = []int{5, 32, 32}[random.IntN(3)] },
 			} {
 				if rare() {
@@ -104,7 +108,7 @@ func TestPassGivesTheAnswersAndStateOfTheGeneralWay(t *testing.T) {
 			if !bytes.Equal(answers[0], answers[1]) || !bytes.Equal(quick.image(t), general.image(t)) || quick.Protected() != general.Protected() {
 				t.Fatalf("seed %d: they differ after %+v, which was answered %x and %x", seed, r, answers[0], answers[1])
 			}
-			last[key], all = r.Nonce, all+1
+			beforeLast[key], last[key], all = last[key], r.Nonce, all+1
 		}
 		passed += quick.passed
 	}

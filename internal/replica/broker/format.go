@@ -57,6 +57,8 @@ func (b *Broker) convertState() {
 		clients.KeepStranded()
 	case wire.Format7:
 		clients.BeLean()
+	case wire.Format8:
+		clients.BeExact()
 	default:
 	}
 }

@@ -72,6 +72,10 @@ var tableBugs = []bug{
 // receiptBugs are in the rules by which receipts stay in their places.
 var receiptBugs = []bug{
 	{
+		"a stranded session keeps no replies", "session/replies.go",
+		"		if s == nil {\n", "		if s == nil || id != 0 {\n",
+	},
+	{
 		"in place: a table forgets before it is full", "session/receipt.go",
 		"t.history.Len() > max(t.limits.Receipts, t.protected)", "t.history.Len() > max(t.limits.Receipts-1, t.protected)",
 	},
