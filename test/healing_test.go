@@ -314,10 +314,18 @@ func TestASalvageOrRestoreIsForTheHostsThatReplicasWereRebuiltOn(t *testing.T) {
 	seated, store := c.Replicas[c.awaitSeats(1)[0].Index], t.TempDir()
 	c.store("kept", 1)
 	c.command(argv("backup --to " + store))
+	// In this copy, a move writes the spare's address into every node's folder.
+	busy, other := c.copyFolder("*.*", "authority/*", "*/node.toml", "*/node.pem"), c.replicasAt("b")[0].Name
+	file, err := config.LoadCluster(busy.Dir)
+	file.Sites["b"] = append(file.Sites["b"], "127.0.0.23")
+	c.must(err, file.Save())
+	busy.command(argv("move " + other + " --host 127.0.0.23"))
+	busy.command(argv("move " + other + " --call-off"))
 	c.must(c.EachReplica((*local.Replica).Kill), c.Edges[0].Kill())
-	for _, args := range []string{fmt.Sprint("salvage ", seated.Index, " --data ", seated.Data), "restore --from " + store} {
+	salvage := fmt.Sprint("salvage ", seated.Index, " --data ", seated.Data)
+	for i, args := range []string{salvage, "restore --from " + store, salvage} {
 		out := filepath.Join(t.TempDir(), "next")
-		c.command(argv(args + " --out " + out))
+		[]*cluster{c, c, busy}[i].command(argv(args + " --out " + out))
 		next, err := config.LoadCluster(out)
 		folder, failure := config.LoadReplica(next.ReplicaDir(seated.Index))
 		c.must(err, failure)

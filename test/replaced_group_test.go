@@ -24,12 +24,14 @@ import (
 type salvagedGroup struct {
 	*cluster
 	newer *cluster // the copy
+
+	endNewReplicas []func(syscall.Signal) error
 }
 
 func salvageGroupElsewhere(t *testing.T) salvagedGroup {
 	c := start(t, local.Options{Groups: 2, Replicas: 3, Edges: 2, OnCrash: func(local.Crash) {}})
 	c.command(argv("status --wait --timeout 50s"))
-	g := salvagedGroup{c, c.copyFolder("*.*", "authority/*", "*/node.toml", "*/node.pem")}
+	g := salvagedGroup{cluster: c, newer: c.copyFolder("*.*", "authority/*", "*/node.toml", "*/node.pem")}
 	c.must(g.writeAt(0, time.Minute, "before"))
 	c.must(local.Each(c.Edges, (*local.Node).Stop), local.Each(c.Group(1), (*local.Replica).Kill))
 
@@ -42,7 +44,7 @@ func salvageGroupElsewhere(t *testing.T) salvagedGroup {
 	t.Cleanup(release)
 	g.newer.command([]string{"salvage", "1-0", "--data", c.Group(1)[0].Data, "--timeout", "1s"})
 	for _, r := range c.Group(1) {
-		c.startAlone("replica", filepath.Join(g.newer.Dir, r.Name))
+		g.endNewReplicas = append(g.endNewReplicas, c.startAlone("replica", filepath.Join(g.newer.Dir, r.Name)))
 	}
 	return g
 }
@@ -157,4 +159,26 @@ func TestAnOlderFolderNeverGoesBackToASalvagedGroupsOldReplicas(t *testing.T) {
 		return nil
 	})
 	_ = end(syscall.SIGKILL)
+}
+
+// The old edge has no link to anybody who knows of the salvage. Each case leaves it one way to learn.
+func TestAnEdgeThatIsRefusedIsStillToldOfASalvage(t *testing.T) {
+	for _, by := range []string{"the group that refuses it", "the new replicas"} {
+		t.Run(by, func(t *testing.T) {
+			g := salvageGroupElsewhere(t)
+			g.installEdge(0)
+			g.newer.command(argv("status --wait --timeout 50s --except edge-1"))
+			g.awaitFirstGroupTold()
+			if by == "the new replicas" {
+				g.must(local.Each(g.Group(0), (*local.Replica).Kill))
+			} else {
+				g.newer.command(argv("remove-edge 1 --timeout 50s"))
+				for _, end := range g.endNewReplicas {
+					_ = end(syscall.SIGKILL)
+				}
+			}
+			g.must(g.Edges[0].Kill(), g.Edges[1].Start())
+			g.bringOldMachinesBack(func() {})
+		})
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"corvale.example/harrowgate/internal/edge/edgeserver"
@@ -16,9 +17,9 @@ import (
 )
 
 // startAlone runs one node from a folder, beside a cluster whose other nodes need not be there.
-func (c *cluster) startAlone(role, dir string) {
+func (c *cluster) startAlone(role, dir string) (end func(syscall.Signal) error) {
 	c.t.Helper()
-	(&cluster{&local.Cluster{Dir: dir}, c.t}).background(role)
+	return (&cluster{&local.Cluster{Dir: dir}, c.t}).background(role)
 }
 
 // The successor has other replicas, and keeps the addresses of both edges. The second edge's machine never gets its new folder.

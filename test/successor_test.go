@@ -215,3 +215,29 @@ func TestAProgramWithoutAnOutboxRemembersThatTheParentIsReplaced(t *testing.T) {
 		})
 	}
 }
+
+// The standby's first edge is down, so only the added one can carry the statement.
+func TestAnEdgeThatIsAddedToAStandbyStopsTheParentToo(t *testing.T) {
+	parent, store := startParent(t), t.TempDir()
+	endBackup := parent.background("backup", "--follow", "--to", store)
+	through := parent.awaitBackup(store)
+	west := parent.warmStandby(store)
+	west.awaitStandby(through)
+	_ = endBackup(syscall.SIGKILL)
+	west.must(west.Edges[0].Kill())
+	west.command(argv("add-edge 127.0.1.77"))
+	grown, err := config.LoadCluster(west.Dir)
+	free, failure := local.FreeAddresses(1)
+	west.must(err, failure)
+	added := config.Edge{Dir: grown.EdgeDir(1)}
+	west.must(added.Edit(func() { added.Listen.Metrics = free[0].Metrics }))
+	west.startAlone("edge", added.Dir)
+	west.eventually("the added edge is promoted", func() error {
+		_, _ = west.tryCommand("promote", "--replace-parent", "--parent", parent.Dir) // which fails for the edge that is down
+		if _, err := os.Stat(filepath.Join(added.Dir, config.StandbyFile)); err == nil {
+			return errors.New("it waits")
+		}
+		return nil
+	})
+	parent.awaitReplaced(1)
+}

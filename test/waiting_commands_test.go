@@ -130,3 +130,15 @@ func TestCancellingCommandsWithholdsNoReportFromAControlRoom(t *testing.T) {
 		t.Errorf("the valve got %s", body)
 	}
 }
+
+// The new group has copies of the commands from before its split. Gateways read only those of group 0.
+func TestTheSalvageOfAGroupThatASplitMadeHasNoCommandsWaiting(t *testing.T) {
+	c := waitingCommands{start(t, local.Options{Replicas: 3, Edges: 1}), map[string]*pki.Credential{}}
+	c.credentials["away"], _ = c.issueByCommand("away --role gateway --topics reports/ --follow commands/{name}/")
+	c.send("old", "away")
+	c.resize("split 0")
+	c.expectGroups(2)
+	_, err := c.Salvage(c.ctx(), c.Group(1)[0])
+	c.must(err)
+	c.command(argv("restore finish"))
+}

@@ -16,6 +16,9 @@ import (
 // repeated so that a replica which is down now does not serve when it returns.
 const statementRepeat = time.Second
 
+// An edge that has missed a split or a resize learns of more replicas later. It looks for those sooner than a write could reach them.
+const newReplicasPeriod = 5 * time.Millisecond
+
 // A herald passes on to every replica the statement that the cluster has been replaced, which stops them.
 // The edge then hears no cluster, and sends its clients elsewhere.
 type herald struct {
@@ -47,21 +50,38 @@ func (h *herald) run(ctx context.Context, groups func() []*links.Links, warn fun
 	case frame = <-h.statement:
 	}
 	warn("a client or the successor has shown that an operator has replaced this cluster, so its replicas are told to stop")
+	proclaim(ctx, func() (sizes []int) {
+		for _, group := range groups() {
+			sizes = append(sizes, group.Count())
+		}
+		return sizes
+	}, func(group, index int) { show(ctx, groups()[group], index, frame) })
+}
+
+// proclaim keeps calling tell for each replica of groups of these sizes, which can grow, until ctx ends.
+func proclaim(ctx context.Context, sizes func() []int, tell func(group, index int)) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	for _, group := range groups() {
-		for index := range group.Count() {
-			wg.Go(func() {
-				for ctx.Err() == nil {
-					show(ctx, group, index, frame)
-					select {
-					case <-ctx.Done():
-					case <-time.After(statementRepeat):
-					}
-				}
-			})
+	repeat := func(period time.Duration, do func()) {
+		for ctx.Err() == nil {
+			do()
+			select {
+			case <-ctx.Done():
+			case <-time.After(period):
+			}
 		}
 	}
+	begun := map[[2]int]bool{}
+	repeat(newReplicasPeriod, func() {
+		for group, size := range sizes() {
+			for index := range size {
+				if seat := [2]int{group, index}; !begun[seat] {
+					begun[seat] = true
+					wg.Go(func() { repeat(statementRepeat, func() { tell(group, index) }) })
+				}
+			}
+		}
+	})
 }
 
 // show drops every error, since it is repeated anyway.

@@ -28,7 +28,14 @@ func (s *Links) Announced(conn *tls.Conn, from pki.Identity) error {
 	if err != nil || book.Type() != wire.TypeBook {
 		return errors.Join(err, wire.ErrMalformed)
 	}
-	if err := errors.Join(limited, m.Decode(frame.Body()), from.CheckGroup(s.hub.Core.Group()), from.CheckLineup(int(m.Number))); err != nil {
+	if err := from.CheckGroup(s.hub.Core.Group()); err != nil {
+		// This edge may be the one whose history is replaced. The statements that follow need no trust in their bearer.
+		if statements, unread := wire.ReadFrame(conn, nil, wire.MaxClientFrame); unread == nil && statements.Type() == wire.TypeSalvaged {
+			err = errors.Join(err, s.Salvaged.Learn(statements.Body()))
+		}
+		return err
+	}
+	if err := errors.Join(limited, m.Decode(frame.Body()), from.CheckLineup(int(m.Number))); err != nil {
 		return err
 	}
 	now, core := s.hub.Lock(), s.hub.Core

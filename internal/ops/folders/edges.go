@@ -22,6 +22,9 @@ func AddEdge(c *config.Cluster, authority *pki.Authority, addresses config.EdgeA
 		return 0, err
 	}
 	place := len(c.Edges)
+	if err := awaitPromotion(next, next.EdgeDir(place)); err != nil {
+		return 0, err
+	}
 	if _, err := Renew(next, authority, next.EdgeName(place)); err != nil {
 		return 0, err
 	}

@@ -52,6 +52,9 @@ func RemakeGroup(c *config.Cluster, group int, fill func(next config.Cluster) er
 		folder := next.ReplicaFile(place)
 		if c.MovedAt[c.ReplicaName(place)] != 0 || isReaddressed(*c, place) { // other copies of this folder learn its host only from the nodes
 			folder.Moved = noteMove(&next, place, credential, 0)
+			if err := folder.SetEdgesToTell(c.BinaryAddresses()); err != nil { // old edges too, which then stop the old replicas
+				return err
+			}
 		}
 		if err := errors.Join(folder.Save(), noteMade(next, folder.Dir)); err != nil {
 			return err

@@ -1,7 +1,6 @@
 package folders
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -14,23 +13,6 @@ import (
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
-
-// endStandbyIfPromoted is for a replica's folder that is made anew. The operator's copy of it may date from before the promotion.
-func endStandbyIfPromoted(c config.Cluster, place int) error {
-	var mark struct {
-		Decided *struct{} `json:"decided"`
-	}
-	text, err := os.ReadFile(filepath.Join(c.Dir, config.StandbyFile))
-	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	if err := json.Unmarshal(text, &mark); err != nil || mark.Decided == nil {
-		return err
-	}
-	return config.EndStandby(c.ReplicaDir(place))
-}
 
 // ReplacedFolder keeps what the data folders of replaced replicas held.
 const ReplacedFolder = "replaced"
@@ -181,12 +163,17 @@ func moveDataAside(c config.Cluster, index int, makeAside func() (string, error)
 }
 
 // spreadAddresses puts the replicas' addresses in each node folder that is
-// here, and keeps its other settings.
+// here, and keeps its other settings, but for where a replica listens that now has another address.
 func spreadAddresses(c config.Cluster) error {
 	var errs []error
 	for i := range c.Replicas {
 		r := config.Replica{Dir: c.ReplicaDir(i)}
-		errs = append(errs, r.Edit(func() { r.Peers, r.Former = c.ReplicaFile(i).Peers, c.ReplicaFile(i).Former }))
+		file, elsewhere := c.ReplicaFile(i), isReaddressed(c, i)
+		errs = append(errs, r.Edit(func() {
+			if r.Peers, r.Former = file.Peers, file.Former; elsewhere {
+				r.Listen = file.Listen
+			}
+		}))
 	}
 	for i := range c.Edges {
 		e := config.Edge{Dir: c.EdgeDir(i)}

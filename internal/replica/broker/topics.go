@@ -75,8 +75,11 @@ func (b *Broker) Expired() bool { return b.topicLog.Expired() }
 // PassBytes is topiclog.State.PassBytes.
 func (b *Broker) PassBytes() int64 { return b.topicLog.PassBytes() }
 
-// ReviewRestore is topiclog.State.ReviewRestore.
+// ReviewRestore is topiclog.State.ReviewRestore. A group that a split made has copies of earlier commands, which no gateway reads.
 func (b *Broker) ReviewRestore(r *RestoreReview, from int) (next int) {
+	if b.splits.Group != 0 {
+		return 0
+	}
 	return b.topicLog.ReviewRestore(r, from)
 }
 

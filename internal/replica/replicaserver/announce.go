@@ -78,7 +78,7 @@ func (s *server) announceTo(ctx context.Context, address string) {
 	})
 }
 
-// tellEdge sends the lineup and the book. It returns nil once the edge has echoed the lineup.
+// tellEdge sends the lineup, the book, and any statements of salvages. It returns nil once the edge has echoed the lineup.
 func (s *server) tellEdge(ctx context.Context, address string, own wire.Lineup) error {
 	ctx, cancel := context.WithTimeout(ctx, pulseTimeout)
 	defer cancel()
@@ -91,7 +91,7 @@ func (s *server) tellEdge(ctx context.Context, address string, own wire.Lineup) 
 	defer conn.Close()
 	limited := conn.SetDeadline(time.Now().Add(pulseTimeout))
 	book, _ := s.book.Encode()
-	_, sent := conn.Write(wire.AppendBook(own.Append(nil), book))
+	_, sent := conn.Write(s.salvaged.AppendNews(wire.AppendBook(own.Append(nil), book), new(int)))
 	echo, err := wire.ReadFrame(conn, nil, wire.MaxClientFrame)
 	if err == nil && echo.Type() != wire.TypeLineup {
 		err = wire.ErrMalformed

@@ -80,6 +80,7 @@ func (s *server) hold(ctx context.Context, c *conn, serve func(context.Context, 
 	if !s.revocations.revoked(c.peer) {
 		return serve(ctx, c)
 	}
+	s.tellRefusedEdge(c)
 	if peer, ok := c.peer.ReplicaIndex(); ok && peer < s.book.Len() {
 		return cmp.Or(s.book.CheckCertificate(peer, c.peer.Issued), errRevoked)
 	}

@@ -4,10 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"time"
 
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/salvaged"
+	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/rule"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // This file is a replica's part in stopping the histories that the salvage of one group has replaced: see package salvaged.
@@ -52,6 +56,17 @@ func (s *server) tellOfSalvages(c *conn, out *sendQueue, sent *int) {
 	}
 	if frame := s.salvaged.AppendNews(nil, sent); frame != nil {
 		s.enter(func() { s.post(out, frame) })
+	}
+}
+
+// tellRefusedEdge sends the book to an edge that is about to be refused. One that was removed while it was lost would otherwise serve the old replicas of a salvaged group.
+func (s *server) tellRefusedEdge(c *conn) {
+	frame := s.salvaged.AppendNews(nil, new(int))
+	if frame == nil || c.peer.Role != pki.RoleEdge || !c.speaks.Has(rule.SalvagedGroups) {
+		return
+	}
+	if _, err := c.Write(frame); err == nil && c.tls.CloseWrite() == nil && c.tls.SetReadDeadline(time.Now().Add(pulseTimeout)) == nil {
+		_, _ = io.CopyN(io.Discard, c, wire.MaxClientFrame) // closing first could reset the connection before the frame is read
 	}
 }
 

@@ -1,0 +1,41 @@
+package folders
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+
+	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/ops/config"
+)
+
+// standbyMark returns the cluster's StandbyFile, or nil if it never was a standby, and whether it has been promoted.
+func standbyMark(c config.Cluster) (text []byte, promoted bool, err error) {
+	var mark struct {
+		Decided *struct{} `json:"decided"`
+	}
+	if text, err = os.ReadFile(filepath.Join(c.Dir, config.StandbyFile)); errors.Is(err, os.ErrNotExist) {
+		return nil, false, nil
+	} else if err == nil {
+		err = json.Unmarshal(text, &mark)
+	}
+	return text, mark.Decided != nil, err
+}
+
+// endStandbyIfPromoted is for a replica's folder that is made anew. The operator's copy of it may date from before the promotion.
+func endStandbyIfPromoted(c config.Cluster, place int) error {
+	if _, promoted, err := standbyMark(c); err != nil || !promoted {
+		return err
+	}
+	return config.EndStandby(c.ReplicaDir(place))
+}
+
+// awaitPromotion has a standby's new edge wait like its others. Only a node that waits is given the statement that it replaces its parent.
+func awaitPromotion(c config.Cluster, dir string) error {
+	mark, promoted, err := standbyMark(c)
+	if err != nil || mark == nil || promoted {
+		return err
+	}
+	return errors.Join(vfs.MakeDir(dir), config.WritePrivate(filepath.Join(dir, config.StandbyFile), mark))
+}
