@@ -12,4 +12,4 @@
 | An edge counts while its batches keep coming, even if it calls its path unfit | A primary's full link can make many edges say that, and the next primary's would too. |
 | A second, where other troubles take 250 ms | Edges that have just started link to the replicas one by one. |
 
-**Still open:** if half of the edges or more reach the primary, it stays. A gateway that knows only the others then cannot write.
+**Second fix.** If half of the edges or more reached the primary, it stayed for good, and a gateway that knew only the others could not write. A primary now also hands over once another replica has had more edges for 10 s without a break, which is longer than any restart. The test is `TestAPrimaryThatAnEdgeNeverReachesGivesWayToOneThatAllReach`. If each replica lacks another edge, no handover could help, and there is none.

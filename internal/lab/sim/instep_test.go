@@ -220,6 +220,25 @@ func TestSlowPrimaryGivesWay(t *testing.T) {
 	}
 }
 
+// Its successor needs it for every commit, but a backup has far less to do than a primary.
+func TestAStarvedPrimaryGivesWayJustAfterItsSitesLoss(t *testing.T) {
+	t.Parallel()
+	for lost := 1; lost <= 2; lost++ {
+		script(t, busyPlan(), func(w *World, cast []*machine) {
+			w.feed(1)
+			each(cast[:lost], func(m *machine) { m.crash(true) })()
+			w.until("there was a new primary", func() bool { return w.primary() != nil })
+			w.runFor(time.Second)
+			starved, before := w.primary(), w.gaveWay()
+			w.starve(starved.process, 8*time.Second)
+			w.runFor(2 * time.Second)
+			w.expect(w.primary() != nil && !starved.leads(), fmt.Sprintf("with %d lost, another replica led within 2 s", lost))
+			w.runFor(6 * time.Second)
+			w.expect(w.gaveWay() == before+1, "its successor stayed")
+		})
+	}
+}
+
 func TestMarginNamesWhatDoesNotCount(t *testing.T) {
 	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {

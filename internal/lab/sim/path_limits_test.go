@@ -30,9 +30,13 @@ func keepsLeading(t *testing.T, edges, faulty int, f pathFault) (shown error) {
 }
 
 // See journal/bugs/one-edge-kept-a-primary.md.
-func TestAPrimaryThatHalfOfTheEdgesReachGivesWayToOneThatAllReach(t *testing.T) {
+func TestAPrimaryThatAnEdgeNeverReachesGivesWayToOneThatAllReach(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, keepsLeading(t, 2, 1, pathFault{loss: 1, out: true, in: true}))
+	for _, edges := range []int{2, 5} {
+		if err := keepsLeading(t, edges, 1, pathFault{loss: 1, out: true, in: true}); err != nil {
+			t.Error(err)
+		}
+	}
 }
 
 func TestAPrimaryThatLosesATenthOfTheEdgesPacketsGivesWay(t *testing.T) {

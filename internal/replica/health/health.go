@@ -82,6 +82,8 @@ type replica struct {
 	trail    average       // how many entries it is behind the end of the log
 	ailingTo time.Duration // until then it is remembered as having been slow
 	showing  showing
+
+	reachedByAllAt time.Duration // when no other replica last had more edges
 }
 
 // longestTick bounds what one tick counts for, so that a freeze is little evidence of anything.
@@ -175,7 +177,7 @@ type report struct {
 	keepsUp               bool // it is in step by its own verdict, and holds all that it knows to be committed
 	readers               int
 	edges                 int  // that reach it
-	outnumbered           bool // those are under half as many as at some other replica; it is not sent
+	outnumbered           bool // see compareReach; it is not sent
 	disk                  Disk
 	linkQueue             time.Duration // see link.go
 	busy                  float64       // the share of the time in which it applies entries
@@ -207,8 +209,11 @@ func (r *report) reach() int {
 	return reached
 }
 
-// compareReach finds the replicas that most edges cannot reach, such as those whose site has only its own edges left.
-// Gateways may know none of those edges, or overload them.
+// missedEdgeFor is longer than an edge takes to restart, or to link to a replica again.
+const missedEdgeFor = 10 * time.Second
+
+// compareReach finds the replicas that most edges cannot reach, such as those whose site has only its own edges left,
+// and those that some edge has long failed to. Gateways may know none of the other edges, or overload them.
 func (m *Monitor) compareReach() {
 	most := 0
 	for i := range m.replicas {
@@ -218,7 +223,10 @@ func (m *Monitor) compareReach() {
 	}
 	for i := range m.replicas {
 		p := &m.replicas[i]
-		p.outnumbered = p.edges > 0 && 2*p.edges < most
+		if p.edges >= most {
+			p.reachedByAllAt = m.now
+		}
+		p.outnumbered = p.edges > 0 && (2*p.edges < most || m.now-p.reachedByAllAt > missedEdgeFor)
 	}
 	m.own.outnumbered = m.replicas[m.self].outnumbered
 }

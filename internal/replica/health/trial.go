@@ -278,6 +278,10 @@ func (m *Monitor) fitterBackup() (heir int, cause string) {
 		cause = Lagging
 	case own.starved:
 		cause = Starved
+		// With a site lost, every commit will still need this replica. But a backup has far less to do.
+		if m.liveBackups() < need {
+			need, lasting = need-1, false
+		}
 	default:
 		return -1, ""
 	}
@@ -294,6 +298,15 @@ func (m *Monitor) fitterBackup() (heir int, cause string) {
 		return -1, ""
 	}
 	return heir, cause
+}
+
+func (m *Monitor) liveBackups() (count int) {
+	for i := range m.replicas {
+		if p := &m.replicas[i]; i != m.self && p.Live && p.Member {
+			count++
+		}
+	}
+	return count
 }
 
 // AnyUnreached reports whether the edges fail to reach some replica that runs.
