@@ -316,15 +316,8 @@ func TestTheSinkAcceptsATableThatWasEmptiedAndVacuumedAfterACrash(t *testing.T) 
 	knownbug.Expect(t, try("counted", "TRUNCATE readings; UPDATE harrowgate_sinks SET witness = NULL"))
 }
 
-func TestTheSinkAcceptsATableThatWasEmptiedWithoutTriggersAndVacuumed(t *testing.T) {
-	o := calmBackOffice(t)
-	o.store("a", 3)
-	o.command(o.sink())
-	o.db.Exec("ALTER TABLE readings DISABLE TRIGGER ALL; DELETE FROM readings; ALTER TABLE readings ENABLE TRIGGER ALL")
-	knownbug.Expect(t, o.runEmptiedAndVacuumed(o.sink()))
-}
-
-func TestASinkThatDoesNotOwnItsTableAcceptsItEmptiedAndVacuumed(t *testing.T) {
+// Without a trigger that has worked all along, the two leave the same rows, catalog and statistics.
+func TestASinkThatCannotTellAVacuumFromATruncationSaysSo(t *testing.T) {
 	o := calmBackOffice(t)
 	o.db.Exec("CREATE USER second; GRANT SELECT, INSERT, UPDATE ON readings, harrowgate_sinks TO second")
 	sink := o.sink("--dsn", o.db.DSN+" user=second")
@@ -334,8 +327,14 @@ func TestASinkThatDoesNotOwnItsTableAcceptsItEmptiedAndVacuumed(t *testing.T) {
 		return o.runEmptiedAndVacuumed(sink)
 	}
 	o.must(try("with-the-owners-trigger"))
-	o.db.Exec("DROP TRIGGER harrowgate_truncated ON readings")
-	knownbug.Expect(t, try("without"))
+	o.store("counted", 3)
+	o.command(sink)
+	o.db.Exec("TRUNCATE readings")
+	o.commandFails(sink, `"readings" was truncated or restored`)
+	for i, sql := range []string{"ALTER TABLE readings DISABLE TRIGGER ALL; ALTER TABLE readings ENABLE TRIGGER ALL", "DROP TRIGGER harrowgate_truncated ON readings"} {
+		o.db.Exec(sql + "; UPDATE harrowgate_sinks SET witness = NULL")
+		o.must(mentions(fmt.Sprint(try(fmt.Sprint("doubted", i))), []string{"no trigger shows how", "VACUUM FULL"}))
+	}
 }
 
 // The trigger runs as the transaction commits. work_mem shows that the sink's session has read the new settings.
@@ -466,10 +465,11 @@ func TestARunningSinkRefusesAPartitionedTableThatWasTruncatedAndAnalyzed(t *test
 // The trigger stands for a COPY that waits for a frozen sink's input. It lets any other statement end once the sink is frozen.
 func TestAFrozenSinkOfAnotherUserDoesNotBlockItsSuccessor(t *testing.T) {
 	o := calmBackOffice(t)
-	o.db.Exec("CREATE UNIQUE INDEX ON readings (replica_group, commit, view); CREATE USER second; GRANT ALL ON readings, harrowgate_sinks TO second")
-	o.onEachRow("PERFORM pg_advisory_xact_lock_shared(1), pg_sleep(CASE WHEN current_user = 'postgres' AND current_query() LIKE 'COPY%' THEN 3600 END)")
+	o.db.Exec(`CREATE UNIQUE INDEX ON readings (replica_group, commit, view); CREATE USER first; CREATE USER second;
+		GRANT ALL ON readings, harrowgate_sinks TO first, second; REVOKE TEMPORARY ON DATABASE postgres FROM PUBLIC`)
+	o.onEachRow("PERFORM pg_advisory_xact_lock_shared(1), pg_sleep(CASE WHEN current_user = 'first' AND current_query() LIKE 'COPY%' THEN 3600 END)")
 	release := o.hold("SELECT pg_advisory_xact_lock(1)")
-	stored, frozen := o.store("a", 3), o.follow()
+	stored, frozen := o.store("a", 3), o.follow("--dsn", o.db.DSN+" user=first")
 	o.awaitSQL("SELECT FROM pg_locks WHERE NOT granted")
 	o.must(frozen.Process.Signal(syscall.SIGSTOP))
 	release()
@@ -495,22 +495,6 @@ func TestASinkGoesOnInTheTablesOfEarlierReleases(t *testing.T) {
 			o.expectPayloads(before, during, after)
 		})
 	}
-}
-
-func TestASinkTakesOverFromAnotherUsersFrozenOneThatCannotStageRows(t *testing.T) {
-	o := calmBackOffice(t)
-	o.db.Exec(`CREATE UNIQUE INDEX ON readings (replica_group, commit, view); CREATE USER first; CREATE USER second;
-		GRANT ALL ON readings, harrowgate_sinks TO first, second; REVOKE TEMPORARY ON DATABASE postgres FROM PUBLIC`)
-	o.onEachRow("PERFORM pg_sleep(3600) WHERE current_user = 'first'")
-	o.store("a", 3)
-	frozen := o.follow("--dsn", o.db.DSN+" user=first")
-	o.awaitSQL("SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
-	o.must(frozen.Process.Signal(syscall.SIGSTOP))
-	_, err := o.tryCommand(o.sink("--timeout", "5s", "--dsn", o.db.DSN+" user=second")...)
-	if err != nil {
-		o.must(mentions(err.Error(), []string{"has failed for 5s"}))
-	}
-	knownbug.Expect(t, err)
 }
 
 func TestTheSinkStoresAnyHeaderInADatabaseWithoutAnEncoding(t *testing.T) {

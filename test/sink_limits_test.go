@@ -8,14 +8,6 @@ import (
 	"corvale.example/harrowgate/internal/lab/local"
 )
 
-func TestASinkThatHasRunCanBeDividedIntoShares(t *testing.T) {
-	o := startCalm(t, local.Options{Replicas: 3, Edges: 1}).backOffice()
-	o.store("r", 2)
-	o.command(o.sink())
-	_, shown := o.tryCommand(o.sink("--share", "0/2")...)
-	knownbug.Expect(t, shown)
-}
-
 func TestTheReplayThatASinkAdvisesHasAnEnd(t *testing.T) {
 	o := startCalm(t, local.Options{Replicas: 3, Edges: 1}).backOffice()
 	meter := o.client("meter", 1)

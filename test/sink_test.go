@@ -107,6 +107,11 @@ func TestTheSinkStoresEveryFieldAndTakesNoTextAsSQL(t *testing.T) {
 	o.command(args, ": 2\n")
 	o.command(args, ": 0\n")
 
+	// The rows of a table with a unique index go another way.
+	o.db.Exec("CREATE TABLE keyed (LIKE " + quoted + ", UNIQUE (commit))")
+	o.command(o.sink(sql, "--table", "keyed"), ": 2\n")
+	o.expectRows("SELECT count(*)::text FROM (TABLE keyed INTERSECT TABLE "+quoted+") alike", "2")
+
 	var want []string
 	for consumer := o.consumer(client.ConsumerConfig{Prefix: sql}); len(want) < 2; {
 		batch, err := consumer.Next(o.ctx())
@@ -145,7 +150,6 @@ func TestTheSinkRefusesWhatWouldLoseOrDoubleRows(t *testing.T) {
 		"t --table nowhere.b":         {`schema "nowhere"`},
 		"--name new":                  {`"billing" already copies "t"`},
 		"u":                           {"a name keeps"},
-		"t --share 0/2":               {"a name keeps"},
 		"t --table other":             {"a name keeps"},
 	} {
 		o.commandFails(o.sink(argv(flags)...), words...)

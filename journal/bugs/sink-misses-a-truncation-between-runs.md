@@ -20,3 +20,9 @@
 - **Cost:** a new column in `harrowgate_sinks`, a trigger and a sequence for each table, and four more queries in each transaction.
 
 **Checked independently, by a model:** By reading only. It holds for a sink that sees only rows and the catalog, and refusing is the answer that loses nothing. The runs are not wholly alike: `pg_stat_user_tables.n_tup_del` rises only in one, and any user can read it. Left to try: accept the rewrite if that count has risen by all the rows that the table had. A late or lost count would then only refuse, as now. The case of a crash is no limit either, while `setval` is untried.
+
+## The count of deleted rows does not tell
+
+That was tried on PostgreSQL 15, with two tables of three rows. One got `DELETE`. The other got a `DELETE` that was rolled back, and then `TRUNCATE`. After `VACUUM FULL` and `VACUUM ANALYZE`, both showed 3 rows inserted, 3 deleted, none live and none dead. The server counts a deletion whether or not it commits, so a rule by that count would pass over a real truncation.
+
+So without a working trigger the sink must stop. What was wrong is that it said the table "was truncated". It now says so only if a trigger has counted that, and otherwise that it cannot tell: `TestASinkThatCannotTellAVacuumFromATruncationSaysSo`. The case of a crash could still be made exact, and has not been.

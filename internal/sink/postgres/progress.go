@@ -65,7 +65,7 @@ const (
 
 // take prepares the tables, and loads the row. No transaction that began earlier can then commit,
 // whether of another copy or of this one's lost connection.
-func (p *progress) take(ctx context.Context, conn *pgx.Conn) error {
+func (p *progress) take(ctx context.Context, conn *pgx.Conn, w watchdog, config client.ConsumerConfig) error {
 	if err := p.endPredecessor(ctx, conn); err != nil {
 		return err
 	}
@@ -80,6 +80,11 @@ func (p *progress) take(ctx context.Context, conn *pgx.Conn) error {
 		}
 		if err := p.prepare(ctx, tx); err != nil {
 			return err
+		}
+		if p.serverStart.IsZero() {
+			if err := p.divide(ctx, tx, w, config); err != nil {
+				return err
+			}
 		}
 		return p.takeRow(ctx, tx, sameServer)
 	})
@@ -170,8 +175,10 @@ func (p *progress) checkOthers(ctx context.Context, tx pgx.Tx) error {
 		switch {
 		case name != p.name && (strings.HasPrefix(prefix, p.prefix) || strings.HasPrefix(p.prefix, prefix)):
 			return fmt.Errorf("the sink named %q already copies %q into table %s, so records would be stored twice; use that name, or a new table", name, prefix, p.target)
-		case name == p.name && (target != p.target.Name || prefix != p.prefix || shares != p.share.Count):
-			return fmt.Errorf("the sink named %q copies %q into table %q, in %d shares, and a name keeps all three; use a new name and a new table", name, prefix, target, shares)
+		case name == p.name && (target != p.target.Name || prefix != p.prefix):
+			return fmt.Errorf("the sink named %q copies %q into table %q, and a name keeps both; use a new name and a new table", name, prefix, target)
+		case name == p.name && shares != p.share.Count:
+			return fmt.Errorf("the sink named %q is divided into %d shares; run it with --share I/%[2]d, or divide it into a multiple of that", name, shares)
 		}
 		return nil
 	})

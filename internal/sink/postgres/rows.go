@@ -42,8 +42,18 @@ const (
 
 var be = binary.BigEndian
 
-// copyInto returns the number of rows. It reads and encodes each batch while the database takes the one before.
-func (s *rowSource) copyInto(ctx context.Context, tx pgx.Tx, table Table) (int64, error) {
+// copyInto returns the number of rows.
+func (s *rowSource) copyInto(ctx context.Context, tx pgx.Tx, table Table) (count int64, err error) {
+	err = s.send(func(data *chunkReader) error {
+		copied, err := tx.Conn().PgConn().CopyFrom(ctx, data, table.copySQL())
+		count = copied.RowsAffected()
+		return err
+	})
+	return count, err
+}
+
+// send reads and encodes each batch while the database takes the one before.
+func (s *rowSource) send(store func(*chunkReader) error) error {
 	s.types = pgtype.NewMap()
 	chunks, unwanted := make(chan []byte), make(chan struct{})
 	data := &chunkReader{chunks: chunks, rest: []byte(copyHeader), watchdog: s.watchdog}
@@ -52,10 +62,10 @@ func (s *rowSource) copyInto(ctx context.Context, tx pgx.Tx, table Table) (int64
 		data.end = s.encode(chunks, unwanted)
 		close(chunks)
 	})
-	copied, err := tx.Conn().PgConn().CopyFrom(ctx, data, table.copySQL())
+	err := store(data)
 	close(unwanted)
 	encoding.Wait()
-	return copied.RowsAffected(), err
+	return err
 }
 
 // encode sends each batch's rows and then the trailer, after which it returns io.EOF.
@@ -95,14 +105,23 @@ type chunkReader struct {
 	watchdog watchdog
 }
 
-// Read is called whenever the connection has taken all that it was given.
-func (r *chunkReader) Read(p []byte) (int, error) {
+// next returns a whole chunk.
+func (r *chunkReader) next() ([]byte, error) {
 	r.watchdog.pause()
 	defer r.watchdog.restart()
+	chunk, open := <-r.chunks
+	if !open {
+		return nil, r.end
+	}
+	return chunk, nil
+}
+
+// Read is called whenever the connection has taken all that it was given.
+func (r *chunkReader) Read(p []byte) (_ int, err error) {
+	r.watchdog.restart()
 	for len(r.rest) == 0 {
-		var open bool
-		if r.rest, open = <-r.chunks; !open {
-			return 0, r.end
+		if r.rest, err = r.next(); err != nil {
+			return 0, err
 		}
 	}
 	n := copy(p, r.rest)

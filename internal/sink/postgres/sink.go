@@ -104,7 +104,7 @@ func (s *sink) connectAndCopy(ctx context.Context) (outage bool, err error) {
 		if _, err := conn.Exec(ctx, sessionSettings); err != nil {
 			return err
 		}
-		if err := s.progress.take(ctx, conn); err != nil || s.started {
+		if err := s.progress.take(ctx, conn, w, s.Consumer); err != nil || s.started {
 			return err
 		}
 		w.restart()

@@ -140,6 +140,12 @@ func (p *progress) checkWitness(ctx context.Context, tx pgx.Tx, w watchdog, stor
 	if kept || err != nil {
 		return err
 	}
-	return fmt.Errorf("table %s was truncated or restored without its cursor in %s, and may lack rows; restore that too, "+
-		"or drop the table to have it filled again, or set the column witness of the sink's cursors to null to go on without those rows", p.target, p.in)
+	what := "was truncated or restored"
+	for id, earlier := range stored.Files {
+		if !now.Files[id].replaces(earlier) {
+			what = "has lost its last row and its file, and no trigger shows how. Either rows were deleted and it was rewritten, as by VACUUM FULL, or it was truncated or restored"
+		}
+	}
+	return fmt.Errorf("table %s %s without its cursor in %s, and may lack rows; restore that too, "+
+		"or drop the table to have it filled again, or set the column witness of the sink's cursors to null to go on without those rows", p.target, what, p.in)
 }

@@ -1,0 +1,75 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"corvale.example/harrowgate/client"
+)
+
+// A sink that has run can be divided into shares, or each of its shares into as many again. Share I of K times N is
+// part of share I/K of N, so it begins at that one's cursor. The first of the new sinks to start divides the rows and the named position.
+
+// positionPatience is less than the database lets a transaction be idle.
+const positionPatience = 15 * time.Second
+
+// divideSQL takes the name, its prefix and target, and the new number of shares. Each run rises, so no earlier sink can commit.
+const divideSQL = `
+	WITH old AS (SELECT * FROM %[1]s WHERE name = $1 AND prefix = $2 AND target = $3 AND shares < $4 AND $4 %% greatest(shares, 1) = 0 FOR UPDATE),
+	whole AS (SELECT $4 / greatest(max(shares), 1) AS ways, max(run) + 1 AS next_run FROM old HAVING count(*) > 0)
+	INSERT INTO %[1]s (name, share, shares, prefix, target, cursor, run, witness)
+	SELECT $1, part, $4, $2, $3, coalesce(cursor, ''), next_run, witness FROM whole CROSS JOIN generate_series(0, $4 - 1) part LEFT JOIN old ON share = part / ways
+	ON CONFLICT (name, share) DO UPDATE SET (shares, cursor, run, witness) = (excluded.shares, excluded.cursor, excluded.run, excluded.witness)`
+
+// divide is part of the transaction in which a sink first takes its row. If it fails, the next start repeats it.
+func (p *progress) divide(ctx context.Context, tx pgx.Tx, w watchdog, config client.ConsumerConfig) error {
+	divided, err := tx.Exec(ctx, fmt.Sprintf(divideSQL, p.in), p.name, p.prefix, p.target.Name, p.share.Count)
+	if err != nil || divided.RowsAffected() == 0 {
+		return err
+	}
+	w.pause()
+	defer w.restart()
+	ctx, cancel := context.WithTimeout(ctx, positionPatience)
+	defer cancel()
+	if err := dividePosition(ctx, config); err != nil {
+		return fmt.Errorf("divide the position %q into %d shares: %w; run this again to finish that", p.name, p.share.Count, err)
+	}
+	return nil
+}
+
+// dividePosition makes the named position anew. Another holds its records meanwhile.
+func dividePosition(ctx context.Context, shared client.ConsumerConfig) error {
+	shared.AllGroups, shared.SkipReleased = true, true
+	whole := shared
+	whole.Share = client.Share{}
+	holder := whole
+	holder.Name = "dividing " + whole.Name[:min(len(whole.Name), 100)]
+	remove := (*client.Consumer).DeletePosition
+	for _, step := range []struct {
+		config client.ConsumerConfig
+		do     func(*client.Consumer, context.Context) error
+	}{{holder, openEverywhere}, {whole, remove}, {shared, openEverywhere}, {holder, remove}} {
+		consumer, err := client.NewConsumer(step.config)
+		if err != nil {
+			return err
+		}
+		err = step.do(consumer, ctx)
+		if _ = consumer.Close(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// openEverywhere returns once every group has the consumer's position.
+func openEverywhere(consumer *client.Consumer, ctx context.Context) error { //nolint:revive // it has the form of a method
+	for served := map[int]bool{}; ; {
+		batch, err := consumer.Next(ctx)
+		if served[batch.ServedBy] = true; err != nil || len(served) >= batch.Groups {
+			return err
+		}
+	}
+}

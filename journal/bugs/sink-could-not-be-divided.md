@@ -1,0 +1,9 @@
+# A sink that had run could not be divided into shares
+
+- **Found by:** an independent test, by a model.
+- **How it showed:** the manual says to run a sink for each share, with the same name and table. That was refused, and the error's remedy, a new name and table, stored 3,048 of 4,653 readings a second time.
+- **Cause:** a name kept its number of shares, in the database and in the cluster.
+- **Fix:** a share of a multiple of N is part of one share of N, so it can begin at that one's cursor. The first new sink rewrites the rows under the lock by which sinks start, with a higher run, so no earlier sink can commit. Before that transaction commits, it makes the named position anew, while a second position holds the records. A failure leaves the rows as they were, and the next start repeats every step.
+- **Not chosen:** dividing the position in the log. That needs a rule of the format, and a flag so that a mistyped `consume --share` is still refused. Any other number of shares would need a cursor for each old share in each new one.
+- **Test:** `TestASinkThatHasRunCanBeDividedIntoShares`.
+- **Cost:** if the first sink dies in between and nobody starts a share again, the position `dividing NAME` stays and holds records.

@@ -1,0 +1,49 @@
+package test
+
+import (
+	"fmt"
+	"testing"
+
+	"corvale.example/harrowgate/internal/lab/local"
+)
+
+func TestASinkThatHasRunCanBeDividedIntoShares(t *testing.T) {
+	o := startCalm(t, local.Options{Replicas: 3, Edges: 1, Groups: 2}).backOffice()
+	var want []string
+	write := func() {
+		for range 12 {
+			want = append(want, o.store(fmt.Sprint("gw", len(want), "-"), 2)...)
+		}
+	}
+	run := func(shares ...string) {
+		for _, share := range shares {
+			o.command(o.sink("--share", share))
+		}
+	}
+	write()
+	o.command(o.sink())
+	write()
+	whole := o.follow()
+	o.awaitRows(len(want))
+	write()
+	run("1/2")
+	o.expectEnd(whole, 1)
+	o.commandFails(o.sink(), "divided into 2 shares")
+	o.commandFails(o.sink("--share", "0/3"), "divided into 2 shares")
+
+	// The two shares now stand at different cursors, and all of the new ones start together.
+	write()
+	run("0/2")
+	write()
+	for i := range 4 {
+		o.follow("--share", fmt.Sprint(i, "/4"))
+	}
+	o.awaitRows(len(want))
+	run("0/4", "1/4", "2/4", "3/4")
+	o.expectPayloads(want)
+	for group := range 2 {
+		if positions := o.positionsIn(group, ""); len(positions) != 4 {
+			t.Errorf("group %d has the positions %+v", group, positions)
+		}
+	}
+}
