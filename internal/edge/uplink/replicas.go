@@ -179,10 +179,10 @@ func (u *Uplink) Outlook(now time.Duration) (_ Outlook, silence time.Duration) {
 	return Unsure, silence
 }
 
-// Outdone reports whether another edge is known to do better.
+// Outdone reports whether another edge is known to do better. That replicas follow a primary does not show that any edge reaches it.
 func (u *Uplink) Outdone(now time.Duration) bool {
 	outlook, _ := u.Outlook(now)
-	return outlook == Slower || outlook == Worse
+	return u.HasBetterRival() || outlook == Worse && u.paths.rival.soundSince(u.cluster.primaryHeard+doubtAfter+TestEvery)
 }
 
 // InTouch reports whether a request is worth taking: this edge reaches a primary, or hears from a majority that has none.

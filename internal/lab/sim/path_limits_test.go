@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -47,7 +46,6 @@ func TestAPrimaryThatLosesATenthOfTheEdgesPacketsGivesWay(t *testing.T) {
 // An edge that is outdone disconnects its MQTT subscribers.
 func TestNoEdgeIsOutdoneWhileAllHaveLostThePrimaryAlike(t *testing.T) {
 	t.Parallel()
-	var shown error
 	script(t, threeEdgePlan(1), func(w *World, cast []*machine) {
 		w.air.calm = true
 		w.longestWait(4 * time.Second)
@@ -55,13 +53,10 @@ func TestNoEdgeIsOutdoneWhileAllHaveLostThePrimaryAlike(t *testing.T) {
 			e.pathFault = &pathFault{loss: 1, out: true, in: true, only: cast[0]}
 		}
 		for end := w.now + 2*time.Second; w.now < end; w.runFor(10 * ms) {
-			if w.outdoneEdges() == len(w.edges) {
-				shown = errors.New("every edge takes another to be better")
-			}
+			w.expect(w.outdoneEdges() == 0, "no edge takes another to be better")
 		}
 		for _, e := range w.edges {
 			e.pathFault = nil
 		}
 	})
-	knownbug.Expect(t, shown)
 }
