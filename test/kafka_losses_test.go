@@ -136,8 +136,8 @@ func TestAKafkaClientThatEndedBeforeItSawItsErrorSkipsNothingAndTheLossIsCounted
 	job.expect("the losses that the edge has counted", job.countedLosses(), 1)
 }
 
-// seek starts a member of each group at an offset before a loss. Each must get all that the audience wants, and all but one be told.
-func (a *kafkaAudience) seek(offset uint64, untold string) {
+// seek starts a member of each group at an offset before a loss. Each must get all that the audience wants, and be told.
+func (a *kafkaAudience) seek(offset uint64) {
 	for _, s := range a.groups {
 		command := s.command
 		s.outputs, s.command = nil, func(servers, pem string) []string {
@@ -151,7 +151,7 @@ func (a *kafkaAudience) seek(offset uint64, untold string) {
 	told := regexp.MustCompile(`(?i)corrupt|CRC|Invalid message`)
 	for _, s := range a.groups {
 		a.eventually(s.name+" is told of the loss", func() error {
-			if s.name != untold && !told.MatchString(fileText(s.outputs[0]+".log")) {
+			if !told.MatchString(fileText(s.outputs[0] + ".log")) {
 				return fmt.Errorf("it has got %q", s.values())
 			}
 			return nil
@@ -179,23 +179,25 @@ func TestStockKafkaGroupsThatSeekOverALossSkipNothing(t *testing.T) {
 				a.await()
 				a.leave()
 			}
-			var untold string
 			if name == "back over an age limit" {
-				untold = "kafka-go" // which moves up to the earliest offset by itself
 				c.dropAll(c.agree().Commit)
 			} else {
 				c.command(argv("topics meters/faulty --delete --discard"))
 			}
 			a.want = nil
 			a.write("meter", "meters/1", "unread", "last")
-			a.seek(offset, untold)
+			a.seek(offset)
 		})
 	}
 }
 
 // kafkaGoAt starts kafka-go outside a group, at an offset.
 func (a *kafkaAudience) kafkaGoAt(offset int64) *stockConsumer {
-	s := a.goConsumer("kafka-go")
+	return a.kafkaGoAs("kafka-go", offset)
+}
+
+func (a *kafkaAudience) kafkaGoAs(name string, offset int64) *stockConsumer {
+	s := a.goConsumer(name)
 	command := s.command
 	s.command = func(servers, pem string) []string { return append(command(servers, pem), fmt.Sprint(offset)) }
 	a.groups = []*stockConsumer{s}
@@ -204,7 +206,7 @@ func (a *kafkaAudience) kafkaGoAt(offset int64) *stockConsumer {
 	return s
 }
 
-func TestKafkaGoGetsAllThatRemainsFromBelowTheEarliestOffset(t *testing.T) {
+func TestKafkaGoIsToldOfALossBelowTheEarliestOffsetAndGetsAllThatRemains(t *testing.T) {
 	slow.Skip(t)
 	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
 	c.addKafkaTopic(1)
@@ -218,7 +220,23 @@ func TestKafkaGoGetsAllThatRemainsFromBelowTheEarliestOffset(t *testing.T) {
 	if a.kafkaGoAt(kafkaEarliest); c.countedLosses() != 0 {
 		t.Error("a reader that began at the first offset was told of a loss")
 	}
-	a.kafkaGoAt(int64(gone))
+	c.must(mentions(fileText(a.kafkaGoAt(int64(gone)).outputs[0]+".log"), listOf("CRC")))
+}
+
+// It ends at the error, and runs again in another container.
+func TestAKafkaGoJobPassesALossThoughItsHostIsNewInEachRun(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c.addKafkaTopic(1)
+	job := c.kafkaPeer("job").awaitTopic(0, 1)
+	job.committed("group", 0) // so that it gets the error at which no client skips
+	a := &kafkaAudience{cluster: c}
+	a.write("meter", "meters/1", "first")
+	stood := job.read(0, 0).next
+	a.write("faulty", "meters/faulty", "lost")
+	a.write("meter", "meters/1", "last")
+	c.command(argv("topics meters/faulty --delete --discard"))
+	job.expect("the first run's code", job.sibling("job@a (github.com/segmentio/kafka-go)").read(0, stood).code, kafka.LossNotice)
+	job.expect("the second run's records", job.sibling("job@b (github.com/segmentio/kafka-go)").read(0, stood).values, "[last]")
 }
 
 func TestKcatSkipsNothingAtALossInAPartitionThatItAssignsItself(t *testing.T) {

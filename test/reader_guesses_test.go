@@ -11,7 +11,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/config"
 )
 
-func TestKafkaGoIsToldOfALossBelowTheEarliestOffset(t *testing.T) {
+func TestKafkaGoWithAnIDOfItsOwnIsToldOfALossBelowTheEarliestOffset(t *testing.T) {
 	slow.Skip(t)
 	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
 	c.addKafkaTopic(1)
@@ -20,7 +20,7 @@ func TestKafkaGoIsToldOfALossBelowTheEarliestOffset(t *testing.T) {
 	c.dropAll(gone)
 	a.write("meter", "meters/1", "first")
 	var shown error
-	if a.kafkaGoAt(int64(gone)); c.countedLosses() == 0 {
+	if a.kafkaGoAs("kafka-go-named", int64(gone)); c.countedLosses() == 0 {
 		shown = errors.New("it has passed a deleted record, and the edge has told nobody")
 	}
 	knownbug.Allow(t, shown)

@@ -6,8 +6,8 @@ import (
 	"os/exec"
 	"testing"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/proto/kafka"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -58,15 +58,16 @@ func TestTheNewestRecordIsServedThoughItIsAmongASalvagedDisksLastEntries(t *test
 	}
 }
 
+// At OFFSET_OUT_OF_RANGE a client would skip to the end by default.
 func TestAKafkaClientResumesAmongASalvagedDisksLastEntries(t *testing.T) {
 	c := salvagedWithTail(t)
-	p := c.kafkaPeer("job").awaitTopic(0, 1)
-	whole := p.read(0, 0)
-	p.expect("the records", whole.values, "[sure doubted-a doubted-b doubted-c]")
-	last := commandJSON[struct{ Commit int64 }](c, "consume", "meters/c")
-	var shown error
-	if again := c.kafkaPeer("job").read(0, last.Commit); fmt.Sprint(again.values) != "[doubted-c]" {
-		shown = fmt.Errorf("an offset that the cluster has just given out got %v, with code %v", again.values, again.code)
+	p, last := c.kafkaPeer("job").awaitTopic(0, 1), commandJSON[struct{ Commit int64 }](c, "consume", "meters/c")
+	p.expect("an offset that only the lost history can have given out", p.read(0, last.Commit).code, kafka.OffsetOutOfRange)
+	p.expect("the records", p.read(0, 0).values, "[sure doubted-a doubted-b doubted-c]")
+	c.publish(c.client("late", 1), "meters/d", "new")
+	for offset, want := range map[int64]string{last.Commit: "[doubted-c new]", last.Commit + 1: "[new]"} {
+		p.expect("the first answer", c.kafkaPeer("job").read(0, offset).code, kafka.LossNotice)
+		p.expect("the rest", c.kafkaPeer("job").read(0, offset).values, want)
 	}
-	knownbug.Expect(t, shown)
+	p.expect("another credential's fetch", c.kafkaPeer("other").read(0, last.Commit).code, kafka.OffsetOutOfRange)
 }

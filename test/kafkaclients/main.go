@@ -1,10 +1,10 @@
 // Command kafkaclients reads a topic in a consumer group with a stock Go client, for the tests in the folder above. It is a module
 // of its own so that the product does not depend on those clients. Every setting is the client's default, but for TLS.
 //
-//	kafkaclients franz-go|franz-go-latest|sarama|kafka-go SERVERS CREDENTIAL.pem GROUP TOPIC [OFFSET]
+//	kafkaclients franz-go|franz-go-latest|sarama|kafka-go|kafka-go-named SERVERS CREDENTIAL.pem GROUP TOPIC [OFFSET]
 //
 // prints a line for each record until it is interrupted: partition, offset, key, value and headers.
-// franz-go-latest resets to the end, as the other clients do by default.
+// franz-go-latest resets to the end, as the other clients do by default. kafka-go-named has a client id of its own.
 // With an offset it seeks there in partition 0. kafka-go can do that only outside a group.
 //
 //	kafkaclients sum SERVERS CREDENTIAL.pem GROUP TOPIC MEMBERS RECORDS
@@ -63,6 +63,9 @@ func main() {
 	switch os.Args[1] {
 	case "sarama":
 		t.sarama(ctx)
+	case "kafka-go-named":
+		kafka.DefaultDialer.ClientID = "job"
+		fallthrough
 	case "kafka-go":
 		t.kafkaGo(ctx)
 	case "franz-go-latest":

@@ -3,6 +3,7 @@ package kafkadoor
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
@@ -51,4 +52,28 @@ func (f *fetch) mayDropRecordsAtErrors() bool {
 	}
 	topics := f.topics()
 	return len(topics) != 1 || int(topics[0].Shares)*len(f.door.groups.Now().Set) > 1
+}
+
+// isKafkaGo goes by that client's default id, which is PROGRAM@HOST and this suffix.
+func isKafkaGo(id string) bool { return strings.HasSuffix(id, " (github.com/segmentio/kafka-go)") }
+
+// lastingID returns the part of a client id that is the same in each run. A job in a container has a new host each time.
+func lastingID(id string) string {
+	if isKafkaGo(id) {
+		id, _, _ = strings.Cut(id, "@")
+	}
+	return id
+}
+
+// lowerForKafkaGo makes each earliest offset 0. That client moves a lower offset up to it without a fetch, so nobody
+// would learn of the loss. It fetches on the connection that asked, where 0 then stands for the true answer.
+func (c *conn) lowerForKafkaGo(m *kmsg.ListOffsetsRequest, r *kmsg.ListOffsetsResponse) {
+	for i, t := range m.Topics {
+		for j, asked := range t.Partitions {
+			found := &r.Topics[i].Partitions[j]
+			if p, code := c.partition(t.Topic, asked.Partition); code == 0 && found.ErrorCode == 0 && asked.Timestamp == earliest {
+				c.earliest[p], found.Offset = found.Offset, 0
+			}
+		}
+	}
 }

@@ -52,7 +52,7 @@ type conn struct {
 	refresh  func() // waits for a new catalog, once in each request
 	client   uint64 // of the present request: see wire.KafkaRequest.Client
 	clientID string // that request's
-	id       uint64 // its whole hash
+	id       uint64 // the whole hash of its lastingID
 	askedAt  time.Time
 	visited  []kafkagroups.Key
 	upload   *upload.Upload // of the present request, if that is large
@@ -70,6 +70,8 @@ type conn struct {
 	astray map[partition]time.Time
 	// noticed has the partitions in which it has had kafka.LossNotice, and where it stood.
 	noticed map[partition]wire.Commit
+	// earliest has the offsets that lowerForKafkaGo has replaced.
+	earliest map[partition]int64
 }
 
 // Close implements edge.Closer.
@@ -83,6 +85,7 @@ func (d *Door) serve(ctx context.Context, secure *tls.Conn, socket *accept.Socke
 	identity, err := hub.Identify(secure)
 	c := &conn{door: d, identity: identity, end: end, entered: map[*hub.Hub]*edge.Conn{}, streams: map[partition]*stream{}, wake: make(chan struct{}, 1)}
 	c.nudges, c.astray, c.noticed = d.nudges.Load(), map[partition]time.Time{}, map[partition]wire.Commit{}
+	c.earliest = map[partition]int64{}
 	c.host, _, _ = net.SplitHostPort(socket.RemoteAddr().String())
 	if err == nil {
 		_, err = c.enter(d.groups.Now().Home(&identity))
@@ -162,7 +165,7 @@ func (c *conn) run(ctx context.Context, secure *tls.Conn) error {
 		case c.door.latest.Load().cutOff():
 			err = errCutOff
 		default:
-			c.client, c.clientID, c.id, c.askedAt = kafka.ClientHash(r.ClientID), r.ClientID, xxh3.HashString(r.ClientID), time.Now()
+			c.client, c.clientID, c.id, c.askedAt = kafka.ClientHash(r.ClientID), r.ClientID, xxh3.HashString(lastingID(r.ClientID)), time.Now()
 			c.refresh = sync.OnceFunc(func() { c.door.refresh(ctx) })
 			if r.Key() == kmsg.JoinGroup.Int16() { // its wait must end if the client goes away
 				_ = secure.SetReadDeadline(time.Time{})

@@ -1,6 +1,7 @@
 package kafkadoor
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -90,6 +91,7 @@ func (c *conn) newFetch(m *kmsg.FetchRequest) *fetch {
 		f.response.Topics = append(f.response.Topics, kmsg.FetchResponseTopic{Topic: t.Topic, Partitions: out})
 		for i, asked := range t.Partitions {
 			p, code := c.partitionToRead(t.Topic, asked.Partition)
+			asked.FetchOffset = cmp.Or(asked.FetchOffset, c.earliest[p])
 			switch {
 			case code != 0:
 			case nudges != c.nudges:

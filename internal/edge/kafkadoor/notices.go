@@ -45,6 +45,12 @@ func (ns *notices) accepted(by addressee, after wire.Commit) wire.Commit {
 	return n.accepted
 }
 
+func (ns *notices) wasGivenAt(to addressee, after wire.Commit) bool {
+	ns.mu.Lock()
+	defer ns.mu.Unlock()
+	return ns.given[to].after == after
+}
+
 func (ns *notices) forget(to addressee) {
 	ns.mu.Lock()
 	defer ns.mu.Unlock()

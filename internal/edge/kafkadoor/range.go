@@ -88,12 +88,27 @@ func (f *fetch) settle(p *part, head func() wire.Commit, standing func() wire.Ka
 		return 0
 	case p.doubt == overLoss:
 		return f.settleLoss(p, standing)
-	case standing.Result == wire.NotFound:
-		return kafka.OffsetOutOfRange
 	case isReader(standing.Result) && time.Since(f.astray[p.partition]) <= rejoinTime:
 		return 0
+	case standing.After == p.after:
+		return f.settleFetched(p, standing.Place)
+	case standing.Result == wire.NotFound:
+		return kafka.OffsetOutOfRange
 	}
 	return kafka.LossNotice // for as long as it asks, since it would pass a record that the cluster has
+}
+
+// settleFetched is for an offset among a salvaged disk's last entries, which the client's credential has fetched from this log.
+// Another client of that credential may have it from the lost history, so each is told once before it reads on.
+func (f *fetch) settleFetched(p *part, place wire.Place) kafka.Code {
+	to := f.addressee(p.partition)
+	if !f.door.notices.wasGivenAt(to, p.after) {
+		f.door.notices.give(to, notice{after: p.after})
+		return kafka.LossNotice
+	}
+	p.stream.release()
+	p.stream.place, p.from, p.done = place, place, false
+	return 0
 }
 
 // isReader reports whether a result of wire.KafkaRecognize says that the client's id is known to read for a group.

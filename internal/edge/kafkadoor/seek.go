@@ -169,6 +169,9 @@ func (c *conn) listOffsets(ctx context.Context, m *kmsg.ListOffsetsRequest) *kms
 		}
 	}
 	each(searches, func(search func()) { search() })
+	if isKafkaGo(c.clientID) {
+		c.lowerForKafkaGo(m, r)
+	}
 	return r
 }
 

@@ -149,7 +149,7 @@ type KafkaAnswer struct {
 //
 // KafkaRecognize is OK if the client is a reader of a group that can stand there, and Gap if it is any other reader or has been
 // a member. Otherwise it is Conflict if the credential has a group, for which the client may still read, and else NotFound.
-// Bound is the lowest position of the credential's groups, or 0.
+// Bound is the lowest position of the credential's groups, or 0. Place is set if the credential is known to have fetched through there from this log.
 type KafkaPlace struct {
 	Result Result
 	Place

@@ -42,7 +42,12 @@ func (k *kafkaCall) recognize() {
 				lowest = position
 			}
 		}
-		k.answer.Items = append(k.answer.Items, wire.KafkaPlace{Result: result, Bound: lowest})
+		standing := wire.KafkaPlace{Result: result, Bound: lowest}
+		if item.After > 0 && item.After <= k.st.entry.Commit && !k.st.lineage.Skips().Holds(item.After) &&
+			unnamed.Shares[item.Share].Covers(offsets.Span{After: item.After - 1, Through: item.After}) {
+			standing.Place = k.st.lineage.Views().Place(item.After)
+		}
+		k.answer.Items = append(k.answer.Items, standing)
 	}
 }
 
