@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -51,6 +52,17 @@ func (c *Core) Cluster(now time.Duration) reads.Cluster {
 		}
 	}
 	return cluster
+}
+
+// WentBack returns [wire.Withheld.Through], or the highest number if no replica serves.
+func (c *Core) WentBack(now time.Duration) wire.Commit {
+	through, newest := wire.Commit(math.MaxUint64), wire.Commit(0)
+	for i := range c.Uplink.Size() {
+		if s, serves := c.Uplink.Serving(now, i); serves && s.Commit >= newest {
+			through, newest = s.Withheld.Through(), s.Commit
+		}
+	}
+	return through
 }
 
 // Barrier sends the primary a [wire.KindBarrier], and then calls done with the answer, which is

@@ -15,3 +15,11 @@
 - **Cost:** On that topic, acknowledgements come one message late until the client drops the refused one. `mosquitto_pub -l` never ends, as with 0.5.0.
 
 **Checked independently, by a model:** By reading only. The two programs do send the same packets, so no answer serves both. But only one answer misleads. Holding back on every topic, or closing as 0.5.0 did, stops the meter and reports no false success. So the overlooked message is a choice, and new since 0.5.0, though each acknowledgement that is sent is true. Left to try: on other topics, hold the newest acknowledgement for a bounded time, which would expose the refusal to programs with a timeout.
+
+## Holding back on every topic failed
+
+It was built for 0.8.0, and undone. The stock Paho meter that sends one refused status and then waits for each reading's PUBACK printed nothing in 75 s, and would never send a second reading. Closing does the same to it, since it repeats the refused message first on every connection. So either turns one overlooked message into the loss of all that meter's later readings, and the meter is in the field.
+
+A bounded hold was not built. A program without a timeout is misled when it ends, so it is no fix. A meter with a shorter timeout sends its next reading meanwhile, and from then on counts as one that does not wait, so each of its acknowledgements comes a reading late.
+
+The bug stays open. The two programs send the same packets, and MQTT 3.1.1 has no third answer.

@@ -11,3 +11,9 @@
 - **Test:** `TestOnlyAGatewaysExtraMQTTSessionGivesWayToASeventeenth` and `TestAGoodbyeThatDiesWithItsEdgeLeavesTheWillToBeStoredOnce`.
 
 **Checked independently, by a model:** By reading only. It holds that with bounded room a session must give way or a device stay out: 17 clients that return and one that has made up 17 identifiers look alike. Forgetting is still a choice, since refusing the CONNECT loses nothing. Left to try: refuse in MQTT 5, which has a reason code for that, or state a shorter Session Expiry Interval in the CONNACK of an extra session.
+
+## Refusing the seventeenth failed
+
+It was built for 0.8.0, and undone. A device with a new identifier at each start was refused from its seventeenth start on, and would have stored no reading for up to 7 days. Forgetting an extra session costs less: its client is told that no session is present, and one with unfinished messages or tags is never forgotten.
+
+Two narrower rules were considered, and not built. Sparing a session whose client has returned since a newer one came would shut out a gateway with two such programs. A shorter Session Expiry Interval would not be true, since the session ends when a seventeenth comes, and not after a time. The bug stays open.

@@ -15,7 +15,7 @@ const repeatPatience = 3 * time.Second
 
 // decidePresence returns what the CONNACK says. allowed says that all the stored subscriptions go on.
 func (c *Conn) decidePresence(found *wire.MQTTSession, allowed bool) (present bool) {
-	doubted, finishes := found.Doubted && c.config.Reads, len(found.Held) > 0 || found.Finishing
+	doubted, finishes := found.Doubted && c.config.Reads, len(found.Held) > 0 || found.Finishing || c.subscriber.mayHaveRunCommand()
 	if (!allowed && len(found.Outgoing) == 0 || doubted) && !finishes {
 		c.subscriber.startAfresh()
 		return false

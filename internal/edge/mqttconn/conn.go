@@ -65,6 +65,8 @@ type Config struct {
 	Precedents    wire.Precedents // of that certificate
 	// ReadsFull reports whether the disk of the group that it reads is full.
 	ReadsFull func() bool
+	// WentBack, if set, returns wire.Delivery.WentBack without a read, or the highest number while no replica of that group serves.
+	WentBack func() wire.Commit
 	// ExpiryClock returns the time by which the group that it writes to judges expiries: see wire.Extras.Expiry.
 	ExpiryClock func(now time.Duration) uint64
 	// Primaries counts the times that the edge has begun to follow a primary of that group: see Conn.Summoned.

@@ -263,13 +263,13 @@ func TestReleasesOfOtherIDsAreNotReadWithoutEnd(t *testing.T) {
 
 func TestAClientThatNeverReleasesIsSentAwayAndGivesItsMemoryBack(t *testing.T) {
 	r := connectedRig(t, mqtt.V5, wire.MQTTSession{})
-	for id := uint16(1); !r.hungUp && id < 2*MaxBuffered/wire.MaxPayload; id++ {
+	for id := uint16(1); !r.hungUp && int(id) < heldLimit+2*MaxBuffered/wire.MaxPayload; id++ {
 		r.send(r.Publish(nil, 2, id, "own/t", make([]byte, wire.MaxPayload)))
 		for r.submit != nil {
 			r.commit()
 		}
 	}
-	r.got = r.got[wire.MaxMQTTHeld:]
+	r.got = r.got[heldLimit:]
 	r.expect("disconnect (93)")
 	if used := r.config.Room.taken(); used != 0 || !r.last.Done {
 		t.Errorf("%d bytes are still counted", used)

@@ -91,6 +91,8 @@ func (sub *subscriber) wakeUnmet() {
 			o.sources = sub.formerSenders(o)
 		}
 		if !o.awaitsRecord() {
+			// A gateway that has lost its right makes no read, whose answer would tell of a restore.
+			o.MayEnd = o.MayEnd || sub.config.Gateway && sub.config.WentBack != nil && o.Commit <= sub.config.WentBack()
 			sub.releaseUnread(o)
 		}
 	}

@@ -14,6 +14,8 @@ const (
 	readAhead = 32 << 10
 	// readAheadForAcks is a whole receive maximum of the largest messages.
 	readAheadForAcks = receiveMaximum * wire.MaxPayload
+	// burstBytes can wait only for a client that ignores the receive maximum.
+	burstBytes = 2 * readAheadForAcks
 	// messageOverhead is about the memory that a waiting message takes beside its topic and payload.
 	messageOverhead = 128
 	// repeatSearch is how many waiting messages are searched for the first copy of a repeat at QoS 1.
@@ -228,7 +230,13 @@ func (pub *publisher) blocks(id uint16) bool {
 }
 
 // heldRoom returns how many ids may be held before this connection has to wait. Those that it has not named do not count against it.
-func (pub *publisher) heldRoom() int { return min(wire.MaxMQTTHeld+len(pub.unnamed), heldLimit) }
+// Nor does anything while a burst waits, whose PUBRELs lie behind all of it.
+func (pub *publisher) heldRoom() int {
+	if pub.waitingBytes >= burstBytes {
+		return heldLimit
+	}
+	return min(wire.MaxMQTTHeld+len(pub.unnamed), heldLimit)
+}
 
 func (pub *publisher) waitsForAnID() bool {
 	return len(pub.waiting) > 0 && pub.waiting[0].heldID() != 0 && len(pub.held) >= pub.heldRoom()

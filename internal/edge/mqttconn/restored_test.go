@@ -100,3 +100,42 @@ func TestARestoreGivesADeliveryANewIDOnlyOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestAGatewayThatMayNoLongerReadACommandGetsNoPubRelOnceARestoreMayHaveCancelledIt(t *testing.T) {
+	for wentBack, want := range map[wire.Commit]string{10: "pubrel 12", 15: ""} {
+		r, found := newRig(t, mqtt.V5), atQoS2("forbidden/#")
+		r.config.WentBack = func() wire.Commit { return wentBack }
+		found.Present, found.Revision, found.Outgoing = true, 1, []wire.MQTTOutgoing{{ID: 12, Commit: 11, Received: true}}
+		r.send(r.Connect("c", true, 0))
+		r.grant(found)
+		r.got = r.got[1:]
+		r.expect(want)
+	}
+}
+
+// Its first connection since the restore has failed before the PUBCOMP.
+func TestASessionIsNotCalledAbsentWhileACommandSinceTheRestoreIsUnfinished(t *testing.T) {
+	r, found := newRig(t, mqtt.V5), atQoS2("own/#")
+	found.Revision, found.Drawn, found.Spare, found.Outgoing = 1, 500, []uint16{13}, []wire.MQTTOutgoing{{ID: 12, Commit: 11, Received: true}}
+	found.Present, found.Doubted, found.Publishes, r.config.Reads = true, true, true, true
+	r.send(r.Connect("c", true, 0))
+	if r.grant(found); !r.got[0].Present || !r.sub.outgoing[0].Received || r.reopensAt == 0 {
+		t.Errorf("the client gets %+v, the delivery is %+v, and the next connection is due at %v", r.got, r.sub.outgoing[0], r.reopensAt)
+	}
+}
+
+func TestTwoRestoresOfOneCopyInFormat7GoOnFromOtherIDs(t *testing.T) {
+	ids := map[uint16]bool{}
+	for connection := range byte(2) {
+		r, found := newRig(t, mqtt.V5), atQoS2("own/#")
+		found.Revision, found.Drawn, found.Outgoing = 1, 500, []wire.MQTTOutgoing{{ID: 12, Commit: 11}}
+		found.Doubt(0)
+		found.Present, found.Doubted, r.config.Nonce[0] = true, true, connection
+		r.send(r.Connect("c", true, 0))
+		r.grant(found)
+		ids[r.sub.outgoing[0].ID] = true
+	}
+	if len(ids) != 2 {
+		t.Errorf("both give the command the id %v", ids)
+	}
+}

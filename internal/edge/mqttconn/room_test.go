@@ -118,3 +118,26 @@ func TestTheLargestHolderOfMessagesGivesWay(t *testing.T) {
 	stuck[i].expectClosed(mqtt.Busy)
 	rigIn(t, room, -2).sendLargeInPieces()
 }
+
+// Its PUBRELs lie behind the whole burst.
+func TestABurstOfLargeMessagesAtQoS2IsNotCutOff(t *testing.T) {
+	const count = 1200
+	r, payload, stored := connectedRig(t, mqtt.V311, wire.MQTTSession{}), make([]byte, 200<<10), 0
+	drain := func() {
+		for r.submit != nil && !r.ending {
+			_, writes := r.commit()
+			stored += writes
+		}
+	}
+	for id := range uint16(count) {
+		r.send(r.Publish(nil, 2, id+1, "own/t", payload))
+		drain()
+	}
+	for id := range uint16(count) {
+		r.send(r.Ack(nil, mqtt.PubRel, id+1))
+		drain()
+	}
+	if r.ending || stored != count || !r.publisher.isIdle() {
+		t.Errorf("%d messages are stored, and the connection has ended: %t", stored, r.ending)
+	}
+}

@@ -41,6 +41,12 @@ func (sub *subscriber) inherit(found *wire.MQTTSession) (allowed bool) {
 	return sub.resume(inOrder(found.Subscriptions, found.Order))
 }
 
+// mayHaveRunCommand reports whether a gateway's delivery is past its PUBREC, so that beginning it again could run it twice.
+// Such a one is of the present history, since those that were restored have been renumbered.
+func (sub *subscriber) mayHaveRunCommand() bool {
+	return sub.config.Gateway && slices.ContainsFunc(sub.outgoing, func(o *outgoing) bool { return o.Received })
+}
+
 // startAfresh is for a client that is told that no session is present, and so forgets its unfinished deliveries.
 func (sub *subscriber) startAfresh() {
 	sub.relist = true

@@ -57,6 +57,7 @@ type home struct {
 	seen      [wire.MaxGroups]sighting // a split may move a client to any of these
 	primaries atomic.Uint64
 	full      atomic.Bool
+	wentBack  atomic.Uint64
 
 	connections map[wire.SessionID][]*client // guarded by the door's lock; each group has numbers of its own
 }
@@ -65,6 +66,7 @@ type home struct {
 func (h *home) learn(core *edge.Core, now time.Duration) {
 	if core == h.hub.Core {
 		h.full.Store(core.Uplink.Full())
+		h.wentBack.Store(uint64(core.WentBack(now)))
 	}
 	if core == h.hub.Core || core.Uplink.Commit() != 0 {
 		h.sight(core, now)
@@ -229,6 +231,7 @@ func (d *Door) admit(conn *tls.Conn, socket *accept.Socket, since []wire.Commit)
 		MayWrite: func(topic []byte) bool { return c.core().MayWrite(&c.identity, topic) },
 		MayRead:  c.mayRead, IsCommand: c.isCommand,
 		ExpiryClock: c.expiryClock, Primaries: c.home.primaries.Load,
+		WentBack:  func() wire.Commit { return wire.Commit(d.homes[0].wentBack.Load()) },
 		ReadsFull: d.homes[0].full.Load, Waits: func(hash uint64) bool { return d.mustWait(&c.identity, hash) },
 	}
 	if readable := identity.Readable(); len(readable) > 0 {

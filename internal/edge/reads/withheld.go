@@ -21,7 +21,7 @@ func (c *Core) learnWithheld(cluster *Cluster) {
 func (c *Core) withhold(r *reader, a *Answer) {
 	w := &c.withheld
 	if r.Gateway {
-		a.WentBack = max(w.Undecided, w.Cancelled, w.Uncertain[0].End)
+		a.WentBack = w.Through()
 	}
 	if a.Count == 0 || a.follows >= a.WentBack {
 		return

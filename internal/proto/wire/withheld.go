@@ -17,6 +17,9 @@ type Withheld struct {
 	Reports Prefixes
 }
 
+// Through returns the commit number up to which any command may be withheld.
+func (w *Withheld) Through() Commit { return max(w.Undecided, w.Cancelled, w.Uncertain[0].End) }
+
 // Prefixes is a list of topic prefixes, in a form that can be compared.
 //
 //	| length 1 | prefix | and so on
