@@ -65,7 +65,7 @@ func dividePosition(ctx context.Context, shared client.ConsumerConfig) error {
 }
 
 // openEverywhere returns once every group has the consumer's position.
-func openEverywhere(consumer *client.Consumer, ctx context.Context) error { //nolint:revive // it has the form of a method
+func openEverywhere(consumer *client.Consumer, ctx context.Context) error {
 	for served := map[int]bool{}; ; {
 		batch, err := consumer.Next(ctx)
 		if served[batch.ServedBy] = true; err != nil || len(served) >= batch.Groups {
