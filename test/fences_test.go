@@ -1,7 +1,10 @@
 package test
 
 import (
+	"errors"
 	"fmt"
+	"strconv"
+	"strings"
 	"testing"
 
 	"corvale.example/harrowgate/internal/lab/local"
@@ -115,8 +118,33 @@ func TestAThirdDeathAfterAFenceNeedsOnlyANewMachine(t *testing.T) {
 	c.must(third.Kill())
 	c.eventually("status names the remedy", func() error {
 		out, _ := c.tryCommand("status")
-		return mentions(out, []string{"start or replace replicas 2.", "Fenced: replica-3 and replica-4"})
+		return mentions(out, []string{"start or replace replica 2.", "Fenced: replica-3 and replica-4"})
 	})
 	c.must(third.Replace(c.ctx()))
 	c.expectConsumed("t", append(stored, c.store("after", 1)...)...)
+}
+
+// awaitStart waits until status names a start without some replicas, and no salvage. It then runs that command, and writes.
+func (c *cluster) awaitStart(without string) {
+	c.eventually("status names the command", func() error {
+		out, _ := c.tryCommand("status")
+		if strings.Contains(out, "salvage") {
+			return errors.New(out)
+		}
+		return mentions(out, []string{"start --without " + without + " ", "Although running"})
+	})
+	c.command(argv("start --timeout 50s --without "+without), "Started without", "none of the running replicas")
+	c.store("after the start", 1)
+}
+
+// The primary keeps its backers, so the group has stopped although it has a primary and every replica answers.
+func TestAStartLeavesOutAReplicaWhoseDiskHangs(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Faults: true, Edges: 1})
+	c.store("before", 1)
+	_, backups := c.roles()
+	c.must(backups[1].Kill(), backups[0].StallDisk(true), backups[1].Start())
+	c.awaitStart(strconv.Itoa(backups[0].Index))
+	c.must(backups[0].StallDisk(false))
+	c.ready()
+	c.expectRecords("t", "before0", "after the start0")
 }

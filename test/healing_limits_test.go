@@ -27,11 +27,7 @@ func TestAPowerCutHasARemedyThoughAnOldFolderKnowsNoneOfTheRebuiltPeers(t *testi
 		c.awaitSeats(1)
 	}
 	c.must(c.EachReplica((*local.Replica).Kill), os.RemoveAll(folder), os.CopyFS(folder, os.DirFS(snapshot)), c.EachReplica((*local.Replica).Start))
-	var shown error
-	if _, err := c.tryCommand(argv("status --wait --timeout 5s")...); err != nil {
-		_, shown = c.tryCommand(argv("start --without 2 --timeout 5s")...)
-	}
-	knownbug.Allow(t, shown)
+	c.awaitStart("2")
 }
 
 func TestAReplicaIsRebuiltWhileABackupIsFullerThanThePrimary(t *testing.T) {

@@ -67,9 +67,9 @@ func TestStartWaitsForReplicasThatHaveYetToHearEachOther(t *testing.T) {
 	c.must(c.EachReplica((*local.Replica).Kill))
 	heal, err := c.Sever(0, 1)
 	c.must(err, local.Each(c.Replicas[:4], (*local.Replica).Start))
-	c.eventually("status offers to start without the fifth", func() error {
+	c.eventually("status offers to start without the fifth, and one of the two that cannot vote together", func() error {
 		out, _ := c.tryCommand("status")
-		return mentions(out, []string{"start --without 4 "})
+		return mentions(out, []string{"start --without ", ",4 --help"})
 	})
 	end := c.background(argv("start --without 4 --timeout 60s")...)
 	c.eventually("the severed replicas have been asked, and the next one too", func() error {

@@ -31,7 +31,7 @@ groups:
           summary: "One more replica down would stall writes. Replica {{ $labels.replica }} is down or not in step."
           runbook: Slow or stalled replica
       - alert: HarrowgateCannotHeal
-        expr: sum without (instance) (harrowgate_healing_waiting{hold=~"unwell|network|no_spare"}) > 0
+        expr: sum without (instance) (harrowgate_healing_waiting{hold=~"network|no_spare"}) > 0
         for: 1m
         labels: {severity: page}
         annotations:

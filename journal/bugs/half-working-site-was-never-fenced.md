@@ -22,7 +22,4 @@ A review found both of these in the simulator, with fences after 10 s.
 - Two disks hang for 15 s, and a third replica dies after 14. Before the fix, the group resumed when the disks did. Now it waits for the third replica or an operator, as after a clean cut.
 - The count runs on while nothing can commit. After a stall of 15 s that three or five disks share, two that recover 100 ms later than the rest are fenced at once. They rejoin by themselves.
 
-## Still open
-
-- A doubt grows with each relapse, so lost packets are fenced a few seconds later than silence.
-- A restart before the fence still stops the group, as it does after a clean cut. But `status` then names no command, and `start --without` is refused until the half-working replicas have been stopped.
+[Proof of work](../proof-of-work.md) has since replaced this rule. A restart before the fence can still stop the group, and `status` then names the command.

@@ -6,5 +6,5 @@
 - **Fix:** A replica is also due once it has been heard for the delay, and at least 15 s, while it was no member or its disk had stalled, and its synced and applied log stood still. Every replica counts that time, so a change of primary does not begin it again. Such a replica goes first, since no other spare may take over while it is out of step and not fenced. An edge's word that it reaches a replica no longer holds it if all the replicas that work run on spares.
 - **Rejected:** Rebuilding a member that only lags. In an overload that would add a copy to the load.
 - **Cost:** A replica whose own recovery shows no gain for so long races a spare. If it wins, the spare is free again.
-- **What remains:** Unless it is fenced, it holds up a rebuild that began before it was due, and two hold up each other. `status` and an alert then ask a person to stop it.
+- **What remained:** Unless it was fenced, it held up a rebuild that began before it was due. With [proof of work](../proof-of-work.md) it is always fenced.
 - **Test:** `TestHealingRebuildsAReplicaWhoseDiskHangsBeforeOneThatIsLost`, `TestHealingRebuildsAReplicaThatIsHeardAndNeverRejoins`, `TestHealingRebuildsAReplicaThatCanBelieveNoneOfItsPeers`, `TestHealingLeavesAReplicaAloneWhoseDiskStallsOften`, `TestAReplicaWhoseDiskHangsIsRebuiltOnASpareWithRoom`.

@@ -8,20 +8,15 @@ import (
 
 	"corvale.example/harrowgate/internal/cli"
 	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 // startsWithout returns the replicas that "start --without" must name, if the group waits for some and that command could start it.
 func (s Report) startsWithout() (names []string) {
-	var absent []int
-	waits := false
-	for _, r := range s.Replicas {
-		if r.Absent() || r.Opening {
-			absent, names = append(absent, r.Index), append(names, cli.ShortName(s.OfGroup, r.Index))
+	if remedy := s.Remedy(); remedy.Step == vsr.StartWithout && s.CheckStartWithout(remedy.Replicas.List(), 0, "") == nil {
+		for _, index := range remedy.Replicas.List() {
+			names = append(names, cli.ShortName(s.OfGroup, index))
 		}
-		waits = waits || len(r.WaitingFor) > 0
-	}
-	if !waits || s.CheckStartWithout(absent, 0, "") != nil {
-		return nil
 	}
 	return names
 }

@@ -33,8 +33,9 @@ func newStartCommand() *cobra.Command {
 
 After a power cut a cluster waits for every replica that it had not fenced, since
 a disk may have been put back to an older copy. --without tells the running ones
-not to wait for replicas that are down, or are still opening their disks. Name the
-fenced ones too. One command can name replicas of several groups.
+not to wait for replicas that are down, are still opening their disks, or cannot
+vote: their disks hang, they keep exiting, or they are out of touch. Name the
+fenced ones too, as "status" does. One command can name replicas of several groups.
 
 No acknowledged write is lost if the replicas that are absent, have an empty or
 damaged disk, or run on an older copy of their disk are at most 2 of 5 (1 of 3).
@@ -183,14 +184,14 @@ func startGroupWithout(ctx context.Context, op *cli.Operator, absent []int, curr
 	if err != nil {
 		return nil, fmt.Errorf("the replicas have leave to start, and will when they can: %w", err)
 	}
-	return &shortStart{InGroup: op.InGroup(), Without: absent, Assumed: assumption(status.Overview), Primary: primary.Index, View: primary.View}, nil
+	return &shortStart{InGroup: op.InGroup(), Without: absent, Assumed: assumption(status.Overview, absent), Primary: primary.Index, View: primary.View}, nil
 }
 
 // assumption says what the operator has vouched for.
-func assumption(o admin.Overview) string {
+func assumption(o admin.Overview, absent []int) string {
 	spare := len(o.Replicas) / 2
 	for _, r := range o.Replicas {
-		if r.KnownToLack() {
+		if r.KnownToLack() || slices.Contains(absent, r.Index) {
 			spare--
 		}
 	}

@@ -75,8 +75,7 @@ func (w *World) startAround(absent *machine) {
 		if w.primary() != nil {
 			return ""
 		}
-		w.giveLeave(gone)
-		return "the replicas do not start without the absent one"
+		return fmt.Sprint("the replicas do not start without the absent one: ", w.giveLeave(gone))
 	})
 }
 

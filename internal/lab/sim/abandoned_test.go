@@ -119,7 +119,7 @@ func TestAFirstFolderIsNotWholeOnceTheClusterHasRun(t *testing.T) {
 			m.start()
 		}
 		w.runFor(time.Second)
-		w.giveLeave(gone)
+		w.expect(w.giveLeave(gone) != nil, "the start was refused")
 		w.runFor(3 * time.Second)
 		w.expect(w.primary() == nil && !cast[0].node.Status().Whole, "it counted as an empty disk")
 		cast[0].restartOn(func(m *machine) { m.fs = own })

@@ -17,7 +17,7 @@ func (w *World) leaveOut(absent ...*machine) {
 	for _, m := range absent {
 		m.bad, gone[m.index] = true, true
 	}
-	w.giveLeave(gone)
+	w.expect(w.giveLeave(gone) == nil, "the start was accepted")
 }
 
 // One of the three machines that return has no battery, and goes on from the time at which it stopped.

@@ -72,7 +72,7 @@ func TestClusterStartsWithoutTwoReplicasOnlyWithAnOperatorsLeave(t *testing.T) {
 		}
 		w.runFor(3 * time.Second)
 		w.expect(w.primary() == nil, "three replicas waited")
-		w.giveLeave(gone)
+		w.expect(w.giveLeave(gone) == nil, "the start was accepted")
 		w.put()
 	})
 }

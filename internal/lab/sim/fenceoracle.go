@@ -16,7 +16,7 @@ type fenceHistory struct {
 	votedFor  map[*machine]*vsr.Recalls // since its disk was last bad
 
 	last         vsr.Header                 // committed
-	admittedLast [vsr.MaxReplicas]vsr.Stamp // committed or not
+	admittedLast [vsr.MaxReplicas]vsr.Stamp // or had its excuse ended otherwise; committed or not
 }
 
 func newFenceHistory() fenceHistory {
@@ -142,6 +142,11 @@ func (m *machine) checkColdOpening(e *vsr.Entry, parent *origin) vsr.Set {
 		w.failf("P9: view %d opens on an unsaved vote, while a fence stands", e.View)
 	}
 	if invite == nil || invite.ExcusedIn == 0 {
+		for i := range m.size() { // an operator's start ends the excuses of those that it leaves out too
+			if h.admittedLast[i].Before(e.Stamp()) {
+				h.admittedLast[i] = e.Stamp()
+			}
+		}
 		return 0
 	}
 	excused, empty := m.leftOutBy(invite), 0

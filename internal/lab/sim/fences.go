@@ -102,8 +102,8 @@ func (w *World) restartOthers(site []*machine) {
 	}
 }
 
-// lostSiteForGood loses a site among the other faults. Afterwards the group must commit if the site is excused. If it
-// commits, it must soon excuse the site, and must then resume through restarts and bad disks.
+// lostSiteForGood loses a site among the other faults. Afterwards the group must commit: by itself if the site is excused, and
+// else by the remedy that an operator is told. It must soon excuse the site, and must then resume through restarts and bad disks.
 func lostSiteForGood(w *World, _ *rand.Rand) (check func()) {
 	if w.resizes || len(w.moves) > 0 || w.lacksSite() {
 		return nil
@@ -118,8 +118,8 @@ func lostSiteForGood(w *World, _ *rand.Rand) (check func()) {
 		if w.excuses(site) {
 			w.requireCommit("its log excuses the lost site")
 			w.count("enduring: resumed with an excuse from among the faults", 1)
-		} else if !w.commitsWithin(time.Second) {
-			return // a replica restarted before the fence
+		} else if !w.commitsWithin(time.Second) && !w.resumesWithout(site) {
+			return
 		}
 		w.await(6*w.plan.VSR.FenceAfter+resumeLimit, func() string {
 			if w.excuses(site) {
@@ -137,11 +137,36 @@ func lostSiteForGood(w *World, _ *rand.Rand) (check func()) {
 	}
 }
 
-// othersCanWrite reports whether the replicas outside a site are in format 7, and have disks that may be written to. A replica
-// keeps an unreadable disk as it is until a quorum of others is whole, and one that is full or an unconfirmed copy needs an operator.
+// resumesWithout is for a group that stopped before it had excused a site. It must resume by itself, or by a start
+// without that site. It returns false if more disks are bad than P9 allows for that.
+func (w *World) resumesWithout(site []*machine) bool {
+	var gone [vsr.MaxReplicas]bool
+	var named vsr.Set
+	for _, m := range site {
+		if gone[m.index], named = true, named|1<<m.index; !w.condemn(m) {
+			return false
+		}
+		m.rotten = !m.dead
+	}
+	var refusal error
+	for end := w.now + resumeLimit; !w.commitsWithin(200 * ms); {
+		remedy := w.remedy()
+		if w.now > end {
+			w.failf("no progress in %v: the group lacks a site, and its remedy is %+v, to which it says: %v", resumeLimit, remedy, refusal)
+		}
+		if remedy.Step == vsr.StartWithout && remedy.Replicas == named {
+			refusal = w.giveLeave(gone)
+			w.count("enduring: started without a lost site", 1)
+		}
+	}
+	return true
+}
+
+// othersCanWrite reports whether the replicas outside a site are in format 7, and have disks that may be written to.
+// One that is full or an unconfirmed copy needs an operator.
 func (w *World) othersCanWrite(site []*machine) bool {
 	return wire.Format(w.oracle.last.Format).Has(rule.Fences) && len(w.moves) == 0 && !slices.ContainsFunc(w.machines, func(m *machine) bool {
-		return !slices.Contains(site, m) && (m.dead || m.lost || m.onCopy || m.disk.Unreadable() || m.node.Status().DiskFull)
+		return !slices.Contains(site, m) && (m.dead || m.lost || m.onCopy || m.node.Status().DiskFull)
 	})
 }
 

@@ -122,14 +122,24 @@ func TestAGroupResumesWithoutASiteThatBeatsAndStoresNothing(t *testing.T) {
 // commitLargeEntries keeps logging commands that do nothing, and do not fit a packet.
 func (w *World) commitLargeEntries(d time.Duration) {
 	for end := w.now + d; w.now < end; w.runFor(200 * ms) {
-		var commands []byte
-		count := 0
-		for ; len(commands) <= packetSize; count++ {
-			commands = broker.AppendEndSession(commands, "a-credential-that-nobody-has-with-a-long-name", 0)
-		}
-		if m := w.primary(); m != nil {
-			m.run(func() { m.node.Commit(commands, count, func(wire.Commit, error) {}) })
-		}
+		w.offerLargeEntry(func() {})
+	}
+}
+
+func (w *World) offerLargeEntry(committed func()) {
+	var commands []byte
+	count := 0
+	for ; len(commands) <= packetSize; count++ {
+		commands = broker.AppendEndSession(commands, "a-credential-that-nobody-has-with-a-long-name", 0)
+	}
+	if m := w.primary(); m != nil {
+		m.run(func() {
+			m.node.Commit(commands, count, func(commit wire.Commit, _ error) {
+				if commit != 0 {
+					committed()
+				}
+			})
+		})
 	}
 }
 
@@ -269,7 +279,9 @@ func (w *World) startWithoutNow(absent ...*machine) {
 	for _, m := range absent {
 		gone[m.index], m.bad = true, true
 	}
-	w.giveLeave(gone)
+	if err := w.giveLeave(gone); err != nil {
+		w.failf("the start was refused: %v", err)
+	}
 	w.put()
 }
 

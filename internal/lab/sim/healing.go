@@ -104,6 +104,7 @@ type patient struct {
 		beat vsr.Beat // the peer's latest
 		// The last beat came at. The last that showed another Done came at doneAt, and the last of a member whose disk works at servedAt.
 		at, doneAt, servedAt time.Duration
+		runs                 int // that have begun since servedAt
 	}
 }
 
@@ -115,8 +116,10 @@ func (m *machine) noteBeat(from int, message vsr.Message) {
 				last.doneAt = m.w.now
 			}
 			if beat.Member && !beat.Stalled {
-				last.servedAt = m.w.now
+				last.servedAt, last.runs = m.w.now, 0
 			}
+		} else if beat.Boot != last.beat.Boot {
+			last.runs++
 		}
 		if beat.Boot != last.beat.Boot || beat.Seq > last.beat.Seq {
 			last.beat = *beat
@@ -214,6 +217,9 @@ func (s *spare) kill(down time.Duration) {
 	s.w.logf("%s crashes", s.Name)
 	if s.dead = true; s.move != nil {
 		s.move.next.crash(true)
+		if f := s.move.next.following; f != nil {
+			f.gains = 0
+		}
 	}
 	s.w.self.after(down, s.start)
 }

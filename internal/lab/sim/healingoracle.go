@@ -119,6 +119,9 @@ func (l watchedLog) Commit(d healing.Decision, done func(error)) {
 	// A jump of its clock counts for some of a replica's absence.
 	s, heard := m.node.Status(), &m.heard[seat.Index]
 	worked := heard.doneAt
+	if heard.runs > 2 {
+		worked = 0 // what a replica stores counts for nothing if it keeps ending before it has rejoined
+	}
 	if !s.Excused.Has(seat.Index) {
 		worked = max(worked, heard.servedAt)
 	}

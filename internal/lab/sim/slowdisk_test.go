@@ -2,11 +2,11 @@ package sim
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 func TestAStatusDoesNotAdviseReplacingAMajorityOfDisks(t *testing.T) {
@@ -14,8 +14,8 @@ func TestAStatusDoesNotAdviseReplacingAMajorityOfDisks(t *testing.T) {
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		each(cast[:3], func(m *machine) { m.crash(true) })()
 		w.runFor(time.Second)
-		reason := cast[3].node.Status().Reason
-		w.expect(strings.Contains(reason, "At least 1 of them") && strings.Contains(reason, "salvage") && !strings.Contains(reason, "or replace"), "the advice was right, in: "+reason)
+		remedy := w.remedy()
+		w.expect(remedy.Step == vsr.BringBack && remedy.Needed == 1 && remedy.Replicas.Len() == 3, fmt.Sprintf("the advice was right, in: %+v", remedy))
 	})
 }
 

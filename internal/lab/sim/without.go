@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"errors"
+	"fmt"
 	"time"
 
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -38,18 +40,18 @@ func (w *World) startWithout() {
 		}
 	}
 	for at := 400 * ms; at < away; at += 200 * ms {
-		w.self.after(at, func() { w.giveLeave(gone) })
+		w.self.after(at, func() { _ = w.giveLeave(gone) }) // other faults may keep it from being the remedy
 	}
 }
 
-// giveLeave does what "harrowgate start --without" does. A replica may refuse.
-func (w *World) giveLeave(gone [vsr.MaxReplicas]bool) {
+// giveLeave does what "harrowgate start --without" does, and returns the replicas' refusals.
+func (w *World) giveLeave(gone [vsr.MaxReplicas]bool) (refusals error) {
 	var runs vsr.Runs
 	for _, m := range w.machines {
 		switch {
 		case gone[m.index] && m.bad:
 		case gone[m.index] || m.dead:
-			return
+			return fmt.Errorf("replica %d is down, or may not be left out", m.index)
 		default:
 			runs[m.index] = m.node.Status().Run
 		}
@@ -57,10 +59,24 @@ func (w *World) giveLeave(gone [vsr.MaxReplicas]bool) {
 	for _, m := range w.machines {
 		if runs[m.index] != 0 {
 			m.run(func() {
-				if m.node.StartWithout(runs) == nil {
+				err := m.node.StartWithout(runs)
+				if refusals = errors.Join(refusals, err); err == nil {
 					w.count("leave to start without a replica", 1)
 				}
 			})
 		}
 	}
+	return refusals
+}
+
+// remedy returns what "harrowgate status" would advise.
+func (w *World) remedy() vsr.Remedy {
+	reports := make([]vsr.Report, len(w.machines))
+	for i, m := range w.machines {
+		if !m.dead && !m.lost && !m.paused && m.node != nil {
+			status := m.node.Status()
+			reports[i] = status.Report()
+		}
+	}
+	return vsr.ChooseRemedy(reports)
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 // An Overview is the cluster as its replicas describe it.
@@ -109,9 +111,12 @@ func (o Overview) Problem() string {
 	case o.DoubtsDisks() != "":
 		return o.DoubtsDisks()
 	}
-	awaited := slices.Clone(down)
+	awaited, remedy := slices.Clone(down), o.Remedy()
 	var reasons []string
 	for _, r := range o.Replicas {
+		if remedy.Step != vsr.Wait && !remedy.Voters.Has(r.Index) && !r.Absent() && !r.Opening {
+			continue // it is the one that is out of touch
+		}
 		awaited = append(awaited, r.WaitingFor...)
 		if r.Waiting != "" && !slices.Contains(reasons, r.Waiting) {
 			reasons = append(reasons, r.Waiting)
@@ -122,10 +127,14 @@ func (o Overview) Problem() string {
 	if len(reasons) == 0 {
 		reasons = []string{fmt.Sprintf("a view needs %d of the %d replicas", o.majority(), count)}
 	}
-	if len(awaited) == 0 {
-		return strings.Join(reasons, "; ")
+	problem := strings.Join(reasons, "; ")
+	if len(awaited) > 0 {
+		problem = "waiting for " + ListReplicas(awaited) + ": " + problem
 	}
-	return "waiting for " + ListReplicas(awaited) + ": " + strings.Join(reasons, "; ")
+	if advice := o.advise(remedy); advice != "" {
+		problem += ": " + advice
+	}
+	return problem
 }
 
 // ListReplicas names replicas in a sentence.

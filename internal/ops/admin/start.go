@@ -58,13 +58,17 @@ func (o Overview) CheckStartWithout(absent []int, seen uint64, by string) error 
 	}
 	lacking, newest := slices.Clone(absent), uint64(0)
 	for _, r := range o.Replicas {
-		if !r.Absent() && r.KnownToLack() && !slices.Contains(absent, r.Index) {
+		if slices.Contains(absent, r.Index) {
+			continue
+		}
+		if newest = max(newest, r.LastNumber); !r.Absent() && r.KnownToLack() {
 			lacking = append(lacking, r.Index)
 		}
-		newest = max(newest, r.LastNumber)
 	}
 	slices.Sort(lacking)
-	if len(lacking) >= o.majority() {
+	if remedy := o.Remedy(); len(lacking) >= o.majority() && remedy.Step == vsr.Replace {
+		return fmt.Errorf("%s are absent, or have an empty or damaged disk, and this command counts fenced replicas too; instead, %s", ListReplicas(lacking), o.advise(remedy))
+	} else if len(lacking) >= o.majority() {
 		return fmt.Errorf("%s are absent, or have an empty or damaged disk, so every copy of an acknowledged write may be gone; "+
 			"bring one back, or see \"harrowgate salvage\"", ListReplicas(lacking))
 	}
@@ -75,11 +79,11 @@ func (o Overview) CheckStartWithout(absent []int, seen uint64, by string) error 
 	return nil
 }
 
-// checkPresent requires that the absent replicas do not answer or have yet to open their disks, and that all others are ready to start.
+// checkPresent requires that the absent replicas do not answer, have yet to open their disks or cannot vote, and that all others are ready to start.
 func (o Overview) checkPresent(absent []int) error {
 	for _, r := range o.Replicas {
 		switch named := slices.Contains(absent, r.Index); {
-		case named && !r.Absent() && !r.Opening:
+		case named && !r.Absent() && !r.Opening && !o.hinders(r.Index, absent):
 			return fmt.Errorf("replica %d is running (its status is %s), so the cluster need not start without it", r.Index, r.Status.Status)
 		case named:
 		case r.Error != "" && len(absent) == 0:
@@ -102,7 +106,9 @@ func (o Overview) checkPresent(absent []int) error {
 func (c *Client) StartWithout(ctx context.Context, o Overview, absent []int, patience time.Duration) error {
 	request := startRequest{make([]string, len(o.Replicas))}
 	for _, r := range o.Replicas {
-		request.Runs[r.Index] = r.Run
+		if !slices.Contains(absent, r.Index) {
+			request.Runs[r.Index] = r.Run
+		}
 	}
 	accepted := map[int]bool{}
 	for end := time.Now().Add(patience); ; {

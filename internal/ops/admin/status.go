@@ -27,10 +27,14 @@ type Status struct {
 	// Whole says that its disk lacks nothing that it should hold. It is false from
 	// when the disk is found empty or damaged until its peers have mended it.
 	Whole bool `json:"whole"`
-	// WaitingFor lists the replicas that it has yet to hear from, and Waiting
+	// WaitingFor lists the replicas without which it cannot go on, and Waiting
 	// says in a phrase what it waits for. Both are empty when all is normal.
 	WaitingFor []int  `json:"waiting_for,omitempty"`
 	Waiting    string `json:"waiting,omitempty"`
+	// Hinderers lists, unless it is normal, the replicas that could not vote with it: it is out of touch with them,
+	// their disks hang, or they keep exiting. Damaged says that a cold start counts its own disk as a bad one.
+	Hinderers []int `json:"hinderers,omitempty"`
+	Damaged   bool  `json:"damaged,omitempty"`
 	// Opening says that it is still checking its data folder, and knows nothing else yet.
 	Opening bool `json:"opening,omitempty"`
 	// Arriving says that this is a replica's new machine, which has yet to take over from the old.

@@ -36,7 +36,7 @@ type Answer struct {
 	Doing string `json:"doing,omitempty"` // for the seat that it holds
 	Yours bool   `json:"yours,omitempty"` // it is free, and no other group needs it more
 	Unfit string `json:"unfit,omitempty"` // why it cannot hold a replica
-	// Gains changes whenever its copy has come nearer to the group's log than ever before, or is level with that.
+	// Gains rises whenever its copy has come nearer to the group's log than ever before, or is level with that. Each process counts from 0.
 	Gains uint64 `json:"gains,omitempty"`
 	// Budget is its disk budget, or 0 if it takes the primary's.
 	Budget int64 `json:"budget,omitempty"`

@@ -22,6 +22,9 @@ const (
 	stuckAfter = 1200
 )
 
+// mostRestarts is how often a spare may start again in one seat, and its gains still count. Each new process gains anew.
+const mostRestarts = 3
+
 // A Log is a Healer's view of its own group.
 type Log interface {
 	Directory() directory.Directory
@@ -59,9 +62,8 @@ type Healer struct {
 	deciding bool
 	contacts map[string]*contact // by spare; nil unless it leads
 	fresh    []freshness         // by replica
-	tickedAt time.Duration
-	bytes    int64       // View.Bytes at that time
-	format   wire.Format // likewise
+	bytes    int64               // View.Bytes at the last tick
+	format   wire.Format         // likewise
 	status   Status
 	counts   Counts
 }
@@ -74,20 +76,21 @@ type contact struct {
 	answer   *Answer       // nil if the last call failed
 	failure  error
 
-	// gainedAt is when Answer.Gains became gains, or the spare was last found without a seat of this group's.
+	// gainedAt is when Answer.Gains last rose, or the spare was last found without a seat of this group's.
 	gains    uint64
 	gainedAt time.Duration
+	restarts int  // in its seat, by the falls of Answer.Gains
 	stuck    bool // it has lost a seat by gaining nothing, so any other goes first
 }
 
-// freshness follows a replica's work, and its revocations, each of which means that a new machine is coming.
+// freshness follows a replica's silences, and its revocations, each of which means that a new machine is coming.
 type freshness struct {
 	revokedBefore uint64
 	awaited       bool
 	since         time.Duration
-	// idle is for how long it has been heard, in a group with a primary, since it was last present or changed its Member.Done.
-	idle time.Duration
-	done uint64
+	// silence is its longest Member.Away since it last worked. One that returns from that gets the time to show work.
+	silence time.Duration
+	heardAt time.Duration // by this replica itself
 }
 
 // A Dispatch is a call that the host is to make. It reports the outcome through Hear, whatever that is.
@@ -142,7 +145,7 @@ func (h *Healer) Tick(now time.Duration) []Dispatch {
 	}
 	v := h.log.View()
 	h.watchMembers(now, &v)
-	h.tickedAt, h.bytes, h.format = now, v.Bytes, v.Format
+	h.bytes, h.format = v.Bytes, v.Format
 	h.status.Rebuild, h.status.Waits = nil, nil
 	if !v.Leads {
 		h.contacts = nil
@@ -164,24 +167,23 @@ func (h *Healer) Tick(now time.Duration) []Dispatch {
 func (h *Healer) watchMembers(now time.Duration, v *View) {
 	for i, m := range v.Members {
 		if i == len(h.fresh) {
-			h.fresh = append(h.fresh, freshness{revokedBefore: m.RevokedBefore})
+			h.fresh = append(h.fresh, freshness{revokedBefore: m.RevokedBefore, heardAt: now})
 		}
 		if f := &h.fresh[i]; f.revokedBefore != m.RevokedBefore {
-			*f = freshness{revokedBefore: m.RevokedBefore, awaited: true, since: now}
+			*f = freshness{revokedBefore: m.RevokedBefore, awaited: true, since: now, silence: m.Idle, heardAt: now}
 		} else if m.Present || now-f.since >= h.atLeastDelay(grace) {
 			f.awaited = false
 		}
-		if f := &h.fresh[i]; m.Present || m.Done != f.done {
-			f.idle, f.done = 0, m.Done
-		} else if v.Governed && m.Away == 0 {
-			f.idle += min(now-h.tickedAt, 2*h.config.Period) // the rest is a pause of this process
+		f := &h.fresh[i]
+		if f.silence = min(max(f.silence, m.Away), m.Idle); m.Heard || m.Present || m.Away > 0 || !v.Governed {
+			f.heardAt = now
 		}
 	}
 }
 
-// isUseless reports whether a replica has long been heard without doing any work, as when its disk hangs or only a clone of it runs.
-func (h *Healer) isUseless(v *View, index int) bool {
-	return v.Members[index].Away == 0 && h.fresh[index].idle >= h.atLeastDelay(grace)
+// idleness returns for how long a replica has done no work, although it ran: its disk may hang, or it may keep exiting.
+func (h *Healer) idleness(v *View, index int) time.Duration {
+	return v.Members[index].Idle - h.fresh[index].silence
 }
 
 func (h *Healer) atLeastDelay(periods int) time.Duration {
@@ -231,7 +233,10 @@ func (h *Healer) impatience(now time.Duration, v *View, seat Seat) string {
 	if now-c.gainedAt < h.atLeastDelay(stuckAfter) {
 		return ""
 	}
-	const why = "the spare has ceased to gain on the log"
+	why := "the spare has ceased to gain on the log"
+	if c.restarts >= mostRestarts {
+		why = "the spare keeps exiting"
+	}
 	if others := h.answering(now, h.config.candidates(v, &h.facts, seat.Index)); len(others) > 0 && !h.contacts[others[0].Name].stuck {
 		c.stuck = true
 		return why
@@ -266,29 +271,27 @@ func (h *Healer) isOver(spare string, held Key) bool {
 	return h.Seat(held.Replica).Since >= held.Since && !h.facts.Wants(spare, held)
 }
 
-// review says of each replica that is away or useless why it waits, and begins a rebuild if one is due. It returns the spares that the group claims.
-// The useless go first: until they are fenced, no spare could take over from another replica.
+// review says of each replica that is away or idle why it waits, and begins a rebuild if one is due. It returns the spares that the group claims.
+// Those that run go first: until they are fenced, no spare could take over from another replica.
 func (h *Healer) review(now time.Duration, v *View, underWay *Seat) (claimed map[string]bool) {
 	claimed, busy := map[string]bool{}, underWay != nil
-	var useless, away []int
+	var running, away []int
 	for i, m := range v.Members {
 		switch {
 		case m.Present || underWay != nil && underWay.Index == i:
-		case h.isUseless(v, i):
-			useless = append(useless, i)
+		case max(h.idleness(v, i), now-h.fresh[i].heardAt) >= h.atLeastDelay(grace):
+			running = append(running, i)
 		case m.Away > 0:
 			away = append(away, i)
 		}
 	}
-	for _, i := range append(useless, away...) {
+	for _, i := range append(running, away...) {
 		m := v.Members[i]
 		hold, why := h.holdOf(v, i)
 		if hold == "" {
 			spares := h.answering(now, h.config.candidates(v, &h.facts, i))
 			hold, why = h.shortage(v, i, spares)
 			switch {
-			case underWay != nil && m.Away == 0 && !m.Fenced:
-				hold, why = HoldUnwell, "it is heard and does no work, which holds up the rebuild of "+underWay.Replica+"; stop it and any copy of it"
 			case hold == "" && busy:
 				hold, why = HoldTurn, "the group rebuilds one replica at a time"
 			case hold == "":
@@ -301,7 +304,7 @@ func (h *Healer) review(now time.Duration, v *View, underWay *Seat) (claimed map
 	return claimed
 }
 
-// holdOf returns what keeps a replica that is away or useless from being due.
+// holdOf returns what keeps a replica that is away or idle from being due.
 func (h *Healer) holdOf(v *View, index int) (Hold, string) {
 	m, after := v.Members[index], h.facts.After
 	if onlySeatsArePresent(v, &h.facts) { // it may refuse them all, however well the network works
@@ -312,9 +315,9 @@ func (h *Healer) holdOf(v *View, index int) (Hold, string) {
 		return hold, why
 	case h.fresh[index].awaited:
 		return HoldDelay, "its new machine has yet to be heard"
-	case m.Away == 0 && !m.Heard:
-		return HoldNetwork, "other replicas hear it and the primary does not, so look at the network between them, or stop it, and it will be rebuilt"
+	case h.idleness(v, index) >= h.atLeastDelay(grace):
 	case m.Away == 0:
+		return HoldNetwork, "other replicas hear it and the primary does not, so look at the network between them, or stop it, and it will be rebuilt"
 	case m.Away >= min(after, patience*h.config.Period) && m.Unreached < claimLife*h.config.Period:
 		return HoldNetwork, "edges reach it and the other replicas do not, so look at its log and at the network between them, or stop it, and it will be rebuilt"
 	case min(m.Away, m.Unreached) < after:
@@ -364,8 +367,8 @@ func (h *Healer) begin(v *View, index int, spares []Spare, claimed map[string]bo
 			a.Yours = false
 			since := max(uint64(v.Date.UnixNano()), max(h.facts.Seats[m.Name].Since, m.Arrived, m.RevokedBefore)+1)
 			why := fmt.Sprintf("it has been away for %v", m.Away.Truncate(time.Second))
-			if m.Away == 0 {
-				why = fmt.Sprintf("it has been heard for %v, and has done no work", h.fresh[index].idle.Truncate(time.Second))
+			if m.Away < h.facts.After {
+				why = fmt.Sprintf("it has done no work for %v, though it has been heard", m.Idle.Truncate(time.Second))
 			}
 			h.decide(v, Seat{h.Key(m.Name, since), index, m.Host, s.Name, s.Host, Copying, why}, func(error) {})
 			return
@@ -437,9 +440,15 @@ func (h *Healer) Hear(now time.Duration, spare string, a Answer, failure error) 
 	if c.calling, c.answer, c.failure = false, nil, failure; failure != nil {
 		return
 	}
-	if c.answer, c.heardAt = &a, now; a.Gains != c.gains || a.Holds == nil || a.Holds.Group != h.config.Group {
-		c.gains, c.gainedAt = a.Gains, now
+	switch {
+	case a.Holds == nil || a.Holds.Group != h.config.Group:
+		c.gainedAt, c.restarts = now, 0
+	case a.Gains < c.gains:
+		c.restarts++
+	case a.Gains > c.gains && c.restarts < mostRestarts:
+		c.gainedAt = now
 	}
+	c.answer, c.heardAt, c.gains = &a, now, a.Gains
 	if max(a.Newest, wire.OldestFormat) < h.format {
 		a.Unfit = fmt.Sprintf("its release cannot read the log's format %d, so upgrade it", h.format)
 	}

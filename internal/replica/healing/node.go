@@ -34,7 +34,7 @@ func (l NodeLog) View() View {
 	for i, peer := range status.Peers {
 		m := l.Locate(i)
 		m.Present = i == l.Index || peer.Live && peer.Member && !peer.Stalled && !status.Excused.Has(i)
-		m.Heard, m.Done, m.Fenced = peer.Live, uint64(peer.Done), status.Excused.Has(i)
+		m.Heard, m.Idle = peer.Live, peer.Idle
 		if !peer.Live { // Away is as of the node's last tick
 			m.Away = peer.Away
 		}

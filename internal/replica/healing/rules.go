@@ -32,11 +32,9 @@ type Member struct {
 	// Away is for how long the group has worked while no replica heard this one. Unreached is for how long no edge has reached it in spite of that.
 	Away, Unreached time.Duration
 	Present         bool // it takes part in the group's work
-	// Heard says that this replica itself hears it. Done is how far it has synced and applied the log, by its last beat.
-	Heard bool
-	Done  uint64
-	// Fenced says that the group does without it, so no take-over waits for it.
-	Fenced bool
+	// Idle is for how long the group has worked and this replica has not. It is the clock that also decides fences.
+	Idle  time.Duration
+	Heard bool // by this replica itself
 	// Moving says that an operator's move of it is under way.
 	Moving bool
 	// Arrived is the date of its latest move or seat, and RevokedBefore that of its name's revocation. Either may be 0.
@@ -57,20 +55,19 @@ func (v *View) margin() int {
 // A Hold is why a replica that is away, or has long done no work, is not being rebuilt.
 type Hold string
 
-// The holds. Only the last three need a person.
+// The holds. Only the last two need a person.
 const (
 	HoldDelay    Hold = "delay"
 	HoldTurn     Hold = "turn" // another replica goes first, or a spare has yet to answer
 	HoldPause    Hold = "pause"
 	HoldOperator Hold = "operator"
-	HoldSites    Hold = "sites"  // every site that could take it is away, so the group is as well placed as it can be
-	HoldUnwell   Hold = "unwell" // it does no work, and another's rebuild cannot end until it is fenced
+	HoldSites    Hold = "sites" // every site that could take it is away, so the group is as well placed as it can be
 	HoldNetwork  Hold = "network"
 	HoldNoSpare  Hold = "no_spare"
 )
 
 // Holds lists them.
-var Holds = []Hold{HoldDelay, HoldTurn, HoldPause, HoldOperator, HoldSites, HoldUnwell, HoldNetwork, HoldNoSpare}
+var Holds = []Hold{HoldDelay, HoldTurn, HoldPause, HoldOperator, HoldSites, HoldNetwork, HoldNoSpare}
 
 // A Wait says why one replica is not being rebuilt.
 type Wait struct {
@@ -81,7 +78,7 @@ type Wait struct {
 
 // NeedsAPerson reports whether the replica stays a hole until somebody acts.
 func (w Wait) NeedsAPerson() bool {
-	return w.Hold == HoldUnwell || w.Hold == HoldNetwork || w.Hold == HoldNoSpare
+	return w.Hold == HoldNetwork || w.Hold == HoldNoSpare
 }
 
 // forbids returns what keeps a replica from being rebuilt however long it is away, and ends a rebuild that has begun.

@@ -60,6 +60,9 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 			YieldedMS: uint64(node.Health.Yielded.Milliseconds()),
 		},
 	}
+	if s.Status != admin.Normal {
+		s.Hinderers, s.Damaged = node.Hinderers.List(), node.Damaged
+	}
 	if stats.Full && !node.DiskFull && node.Room.Shortage != budget.CheckpointShortage {
 		s.Log.FullBecause = admin.FullElsewhere
 	}
@@ -135,7 +138,7 @@ func refusals(node *replica.Status) (refused string, holders []admin.LogHolder) 
 
 func stateOf(node *replica.Status) string {
 	switch {
-	case node.State == vsr.StateNormal && (node.Serving || node.PutBack.Seen != 0):
+	case node.State == vsr.StateNormal && len(node.Waiting) == 0 && (node.Serving || node.PutBack.Seen != 0):
 		return admin.Normal
 	case node.State == vsr.StateViewChange:
 		return admin.ViewChange

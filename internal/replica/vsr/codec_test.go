@@ -62,7 +62,9 @@ func samplesOf7() []Message {
 }
 
 // samplesOf8 have what version 8 adds.
-func samplesOf8() []Message { return []Message{&Contradiction{Seen: 1, View: 2}, &Heeded{}} }
+func samplesOf8() []Message {
+	return []Message{&Contradiction{Seen: 1, View: 2}, &Heeded{}, &Beat{Boot: 1, Working: true, Workers: 6}, &Beat{Boot: 1, Hears: 6}}
+}
 
 func flat(m Message) []byte { return bytes.Join(Encode(m, MessageVersion), nil) }
 
@@ -73,6 +75,9 @@ func TestMessagesKeepTheirBytes(t *testing.T) {
 		for _, m := range messages {
 			b := bytes.Join(Encode(m, version), nil)
 			fmt.Fprintf(&got, "%T %s\n", m, hex.EncodeToString(b))
+			if beat, is := m.(*Beat); is && version == 7 { // that has no proof of work, and its sender must not be fenced for that
+				beat.Working, beat.Workers = !beat.Stalled, Set(beat.Hears)
+			}
 			if back, err := Decode(b); err != nil || !reflect.DeepEqual(back, m) {
 				t.Errorf("%+v came back as %+v, %v", m, back, err)
 			}

@@ -28,7 +28,7 @@ func leaderless() *Replica {
 	}
 	for i, head := range map[int]Op{0: 28, 1: 23, 3: 29, 4: 29} {
 		beat := Beat{Boot: uint64(10*i + 1), View: 2, Head: Stamp{2, head}, Member: head < 29, Complaining: true, Able: true, Whole: true}
-		r.peers[i] = peer{Beat: beat, up: true, heard: r.now}
+		r.peers[i] = peer{Beat: beat, up: true, heard: r.now, echoed: r.now}
 	}
 	return r
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // A cold start needs every replica that may hold a committed entry which the others lack. So while a group has a quorum,
-// its primary fences the replicas that have long been silent or unable to store entries, and a later cold start need not wait for those:
+// its primary fences the replicas that have long done no work (work.go), and a later cold start need not wait for those:
 //
 //  1. A fence is a roster that names no run of the replica, whose acknowledgements then count for nothing.
 //  2. Once the fence is committed, each later entry's header excuses the replica.
@@ -24,61 +24,33 @@ const spareFactor = 6
 
 // fencer is a replica's part in making and ending fences.
 type fencer struct {
-	// away is for how long no replica in reach has heard each other one. It counts only the time in which this
-	// process ran and had a primary, so the first replicas to return from an outage do not fence the rest.
-	away [MaxReplicas]time.Duration
-	// useless is the same for the time in which each could not store an entry, whether or not it was heard.
-	useless [MaxReplicas]time.Duration
-	heads   [MaxReplicas]Op // as last seen
-	counted time.Duration
-	heeded  Stamp // the last fence against this replica for which it has drawn a new boot id
+	// atoned is the part of each replica's idle time for which it has already been fenced. That leaves a readmitted one the time to rejoin.
+	atoned [MaxReplicas]time.Duration
+	heeded Stamp // the last fence against this replica for which it has drawn a new boot id
 }
 
-// count adds the time since the last call to that of the replicas which nobody hears, and of those which do not work.
-func (f *fencer) count(cfg *Config, now time.Duration, heard, working Set, governed bool) {
-	passed := min(now-f.counted, cfg.Suspect)
-	f.counted = now
-	add := func(to *time.Duration, ended bool) {
-		if ended {
-			*to = 0
-		} else if governed {
-			*to += passed
+// atone follows the clock.
+func (f *fencer) atone(c *workClock, fenced Set) {
+	for i, idle := range c.idle {
+		if fenced.Has(i) || idle < f.atoned[i] {
+			f.atoned[i] = idle
 		}
 	}
-	for i := range cfg.Replicas {
-		add(&f.away[i], heard.Has(i))
-		add(&f.useless[i], working.Has(i))
-	}
 }
 
-// lame returns the live replicas that store nothing, whatever their beats say: the disk has stalled, or the log stands still
-// behind the commit point while no sound path leads to it from this replica, directly or through another. A path that is only
-// not stalled is not sound, since each new connection passes small messages until its first large one.
-func (f *fencer) lame(cfg *Config, peers *peerTable, live Set, commit Op) Set {
-	fedBy := func(i int, sources Set) bool { return Set(peers[i].Hears&^peers[i].Doubts)&sources != 0 }
-	self := Set(1) << cfg.Index
-	sources := self | live&setOf(cfg.Replicas, func(i int) bool { return fedBy(i, self) })
-	return live & setOf(cfg.Replicas, func(i int) bool {
-		head, before := peers[i].Head.Op, f.heads[i]
-		f.heads[i] = head
-		return peers[i].Stalled || head == before && head < commit && !fedBy(i, sources)
-	})
-}
-
-// overdue returns the replicas that a primary should fence now. Its backers, which include itself, must remain a quorum.
-// One whose own paths are unsteady may be the reason why others store nothing, so it fences only those that nobody hears.
-// It takes up to steadyAfter to learn that about itself.
-func (f *fencer) overdue(cfg *Config, fenced, backers Set, unsteady bool) Set {
-	awayFor := func(d time.Duration) Set { return setOf(cfg.Replicas, func(i int) bool { return f.useless[i] >= d }) }
-	silent := awayFor(cfg.FenceAfter)
-	if cfg.Replicas-(silent|fenced).Len() > cfg.quorum() {
-		silent = awayFor(spareFactor * cfg.FenceAfter)
+// overdue returns the replicas that a primary should fence now. Its backers that work must remain a quorum.
+func (f *fencer) overdue(cfg *Config, c *workClock, fenced, backers Set) Set {
+	idleFor := func(d time.Duration) Set {
+		return setOf(cfg.Replicas, func(i int) bool { return c.idle[i]-f.atoned[i] >= d })
 	}
-	if (backers &^ silent).Len() < cfg.quorum() {
+	idle := idleFor(cfg.FenceAfter)
+	if cfg.Replicas-(idle|fenced).Len() > cfg.quorum() {
+		idle = idleFor(spareFactor * cfg.FenceAfter)
+	}
+	if (backers &^ idle).Len() < cfg.quorum() {
 		return 0
 	}
-	toBlame := setOf(cfg.Replicas, func(i int) bool { return f.away[i] >= cfg.FenceAfter || !unsteady && f.useless[i] >= steadyAfter })
-	return silent & toBlame &^ fenced
+	return idle &^ fenced
 }
 
 // heed reports whether a replica's own place in a roster is a fence that is new to it. Its run must then take a new boot id.
@@ -110,25 +82,19 @@ func (r *Roster) shutsOut(i int, own *Roster) bool {
 // allowsFences reports whether every replica that may read this entry knows of fences.
 func (h *Header) allowsFences() bool { return wire.Format(h.Format).Has(rule.Fences) }
 
-// watchFences has a primary fence the replicas that have long been useless, and excuse them once that is committed.
+// watchFences has a primary fence the replicas that have long been idle, and excuse them once that is committed.
 func (r *Replica) watchFences() {
-	heard, live := Set(1)<<r.cfg.Index, setOf(r.cfg.Replicas, r.live)
-	for i := range r.cfg.Replicas {
-		if live.Has(i) {
-			heard |= 1<<i | Set(r.peers[i].Hears)
-		}
-	}
-	r.fencer.count(&r.cfg, r.now, heard, heard&^r.fencer.lame(&r.cfg, &r.peers, live, r.commit), r.hasPrimary())
+	roster := r.logRoster()
+	r.fencer.atone(&r.work, roster.fenced())
 	if r.mode != leading || !r.log.header(r.commit).allowsFences() {
 		return
 	}
-	if r.waitsBehindFence() {
+	if r.needsColdStart() {
 		r.stand(true)
 		return
 	}
 	p := &r.primary
-	backers := setOf(r.cfg.Replicas, func(i int) bool { return i == r.cfg.Index || r.backs(i) && r.peers[i].Member })
-	overdue, excused := r.fencer.overdue(&r.cfg, p.roster.fenced(), backers, r.unsteady()), p.excused|p.roster.excusable(r.commit)
+	overdue, excused := r.fencer.overdue(&r.cfg, &r.work, p.roster.fenced(), r.workingBackers()), p.excused|p.roster.excusable(r.commit)
 	if overdue == 0 && excused == p.excused || !r.CanPropose() {
 		return
 	}
@@ -140,18 +106,17 @@ func (r *Replica) watchFences() {
 	r.proposeRoster(0, 0)
 }
 
-// waitsBehindFence reports whether a primary can commit nothing, and only a cold start would let a fenced replica that is back help.
-// Its readmission needs all of the old quorum, of which one may have a full disk, or the whole log to copy.
-func (r *Replica) waitsBehindFence() bool {
-	if !r.log.header(r.commit).Fenced && !r.log.head().Fenced || r.age(r.commit+1) < r.cfg.FenceAfter+r.tempo().commitTime() || !r.HasApplied() {
+// needsColdStart reports whether a primary can commit nothing, and only a cold start would let a replica help that awaits admission.
+// Its admission needs a quorum of the others, of which one may have a full disk, or get no entries, or have the whole log to copy.
+func (r *Replica) needsColdStart() bool {
+	if !r.stuck() || !r.HasApplied() || r.diskStalled() {
 		return false
 	}
 	absent := r.absence().all
-	present := setOf(r.cfg.Replicas, func(i int) bool { return i == r.cfg.Index || r.inTouch(i) && !r.peers[i].Stalled }) &^ absent
-	shutOut := setOf(r.cfg.Replicas, func(i int) bool {
+	awaitsAdmission := setOf(r.cfg.Replicas, func(i int) bool {
 		run := &r.primary.roster[i]
-		return run.isFence() || !run.Cold && run.Since.Op > r.commit
+		return run.Boot != r.bootOf(i) || !run.Cold && run.Since.Op > r.commit
 	})
 	_, _, damaged := r.electorate()
-	return (present|absent).Len() == r.cfg.Replicas && present&shutOut != 0 && damaged < r.cfg.quorum()
+	return r.nonVoters()&^absent == 0 && awaitsAdmission&^absent != 0 && damaged < r.cfg.quorum()
 }

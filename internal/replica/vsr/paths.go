@@ -28,7 +28,6 @@ const (
 type path struct {
 	boot      uint64
 	delivered time.Duration // when something last came
-	probed    bool          // a Probe, which fills a packet, has come since it last stalled
 	stalled   bool
 	stalledAt time.Duration // when it last was
 	doubt     time.Duration // for how long after that it is in doubt; 0 if it never stalled
@@ -44,14 +43,11 @@ func (p *path) judge(now time.Duration, stalled bool) {
 		p.doubt = firstDoubt
 	}
 	if p.stalled = stalled; stalled {
-		p.stalledAt, p.probed = now, false
+		p.stalledAt = now
 	}
 }
 
 func (p *path) inDoubt(now time.Duration) bool { return now-p.stalledAt < p.doubt }
-
-// proved reports whether the path is known to carry large packets. That it has not stalled proves nothing while it is new.
-func (p *path) proved(from *peer) bool { return p.probed || !from.Probes }
 
 func (p *path) steady(now time.Duration) bool { return now >= p.steadyAt }
 
@@ -72,16 +68,6 @@ func (ps *paths) forgive(gap, now time.Duration) {
 
 func (ps *paths) deliver(from int, now time.Duration) {
 	ps.from[from].delivered = max(ps.from[from].delivered, now)
-}
-
-// provedByMember reports whether some member's entries are known to get here.
-func (ps *paths) provedByMember(peers *peerTable) bool {
-	for i := range ps.from {
-		if peers[i].Member && ps.from[i].proved(&peers[i]) {
-			return true
-		}
-	}
-	return false
 }
 
 // doubts returns Beat.Doubts.

@@ -219,6 +219,9 @@ func (r *Replica) onRejoin(from int, m *Rejoin) {
 	if r.mode != leading || p.roster[from].Since != m.Previous || p.roster[from].Boot == m.Boot {
 		return
 	}
+	if p.roster[from].isFence() && r.workingBackers().Len() < r.cfg.quorum() {
+		return // the entry could not commit, and would end an excuse on which a disk may have given up what it cannot read
+	}
 	p.roster[from] = Incarnation{Boot: m.Boot, Since: Stamp{r.meta.View, r.log.head().Op + 1}}
 	p.acked[from], p.excused = 0, p.excused&^(1<<from)
 	r.proposeRoster(0, 0)

@@ -145,6 +145,7 @@ func (r *Replica) fillFrom(first Op) {
 	}
 	r.run(LaneBulk, "repair the log", func() error { return fill(r.disk, entries, piece) }, func() {
 		r.counts.Repairs++
+		r.work.stored = r.now
 		m.filling, m.fillingBytes, m.fillingEntries = 0, 0, 0
 		if !m.history {
 			r.counts.DamageRepairs++

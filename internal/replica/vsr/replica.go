@@ -63,6 +63,7 @@ type Replica struct {
 
 	pulse     pulse
 	election  election
+	work      workClock
 	fencer    fencer
 	primary   primary
 	backup    backup
@@ -93,7 +94,7 @@ func New(cfg Config, host Host, disk Disk, machine Machine, health Health, found
 	r.writer = writer{saved: found.Meta, written: found.Head.Op, synced: found.Head.Op}
 	r.saver.current, r.saver.previous = found.Checkpoint.Op, found.Checkpoint.Op
 	r.pulse.ticked, r.election.governed = r.now, r.now
-	r.began, r.fencer.counted = r.now, r.now
+	r.began, r.work.counted = r.now, r.now
 	r.retrier.postpone(&r.cfg, r.now)
 	if !r.enterLineup() {
 		return r
@@ -126,12 +127,14 @@ func (r *Replica) Tick() {
 		r.watchClock()
 		r.pulse.rest.tick(r)
 		r.watchQuorum()
+		r.watchWork()
 		r.watchFences()
 		r.watchPaths()
 		r.watchCandidacy()
 		r.mendHistory()
 		r.scrub()
 		r.retryUnreadable()
+		r.tryDisk()
 		r.release()
 		r.applier.rested = true
 		r.proceed()
@@ -148,7 +151,6 @@ func (r *Replica) Step(from int, m Message) {
 	}
 	switch m := m.(type) {
 	case *Probe:
-		r.paths.from[from].probed = true
 		return // the next tick judges it
 	case *Beat:
 		r.onBeat(from, m)

@@ -2,8 +2,6 @@ package vsr
 
 import (
 	"fmt"
-	"strconv"
-	"strings"
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -61,10 +59,14 @@ type Status struct {
 	Writing time.Duration // how long the running write to the log has taken
 	Unheard time.Duration // how long a backup has had no beat from Primary
 
-	Reason  string // why the state is not normal
+	Reason  string // why the state is not normal, or nothing is committed
 	Waiting []int  // the replicas whose return would end that
 	// Excused are the replicas that a cold start need not wait for, by the newest log in reach.
 	Excused Set
+	// Hinderers are those that could not vote with it, and itself if its disk hangs.
+	Hinderers Set
+	// Damaged says that a cold start counts its disk as a bad one.
+	Damaged bool
 	Peers   []PeerStatus
 	Counts
 }
@@ -73,9 +75,9 @@ type Status struct {
 type PeerStatus struct {
 	Live, Member, Differs, Stalled bool
 	View                           View
-	Commit, Done                   Op
-	// Away is for how long the group has worked while no replica in reach heard it, since this process started.
-	Away time.Duration
+	Commit                         Op
+	// Idle is for how long the group has worked and it has not, since this process started. Away is the last part of that, in which nobody heard it.
+	Idle, Away time.Duration
 }
 
 // Status describes the replica.
@@ -87,7 +89,10 @@ func (r *Replica) Status() Status {
 	}
 	for i := range s.Peers {
 		p := &r.peers[i]
-		s.Peers[i] = PeerStatus{r.live(i), p.Member, r.digests.differs[i], p.Stalled, p.View, p.Commit, p.Done, r.fencer.away[i]}
+		s.Peers[i] = PeerStatus{r.live(i), p.Member, r.digests.differs[i], p.Stalled, p.View, p.Commit, r.work.idle[i], r.work.away[i]}
+	}
+	if s.Hinderers, s.Damaged = r.hinderers(0), !r.countsAsWhole() && !r.awaitsFork(); r.diskStalled() {
+		s.Hinderers |= 1 << r.cfg.Index
 	}
 	if r.writer.busy {
 		s.Writing = r.now - r.writer.started
@@ -113,6 +118,11 @@ func (r *Replica) Status() Status {
 			s.State = StateViewChange
 		}
 		s.Reason, s.Waiting = r.stallReason()
+	case r.stuck() && s.Hinderers&^s.Excused != 0:
+		if s.Waiting = (s.Hinderers &^ s.Excused).List(); r.Serving() {
+			s.State = StateNormal
+		}
+		s.Reason = "the primary commits nothing, since too few of the replicas that count can store entries"
 	case r.Serving():
 		s.State = StateNormal
 	case (r.waitsForRoom() || hole && r.historyWaitsForRoom()) && !r.transfer.active:
@@ -135,8 +145,8 @@ func (r *Replica) Status() Status {
 
 // stallReason says what a replica without a primary is waiting for.
 func (r *Replica) stallReason() (reason string, absent []int) {
-	members, spared := r.voters().Len(), r.absence().all
-	absent = (setOf(r.cfg.Replicas, func(i int) bool { return i != r.cfg.Index && !r.live(i) }) &^ spared).List()
+	members := (r.voters() &^ r.hinderers(0)).Len()
+	absent = (r.hinderers(0) &^ r.absence().all).List()
 	switch _, _, damaged := r.electorate(); {
 	case members >= r.cfg.quorum():
 		return "choosing a primary", nil
@@ -146,25 +156,20 @@ func (r *Replica) stallReason() (reason string, absent []int) {
 		return fmt.Sprintf("%d of %d disks are empty or damaged, so acknowledged writes may be lost; "+
 			"the cluster will not start by itself", damaged, r.cfg.Replicas), absent
 	case len(absent) > 0:
-		advice := "start or replace replicas " + listed(absent)
-		if needed := damaged + len(absent) - r.cfg.quorum() + 1; needed > 0 {
-			advice = fmt.Sprintf("start replicas %s. At least %d of them must come back with its own disk; if too many disks are lost for that, "+
-				"replacing them does not help, and only \"harrowgate salvage\" does", listed(absent), needed)
-		}
 		all := fmt.Sprintf("all %d replicas", r.cfg.Replicas)
 		if r.excuses() != 0 {
 			all = "all replicas that are not excused"
 		}
 		return fmt.Sprintf("only %d replicas in reach kept running or rejoined; a view needs %d of those, "+
-			"or %s: %s", members, r.cfg.quorum(), all, advice), absent
+			"or %s", members, r.cfg.quorum(), all), absent
 	}
 	return "all replicas are choosing the newest log", nil
 }
 
-func listed(replicas []int) string {
-	names := make([]string, len(replicas))
-	for i, index := range replicas {
-		names[i] = strconv.Itoa(index)
+// Report returns what ChooseRemedy needs of a replica that answers.
+func (s *Status) Report() Report {
+	return Report{
+		Answers: true, Serves: s.State == StateNormal && len(s.Waiting) == 0, Waits: len(s.Waiting) > 0, Lacks: !s.Whole && s.Unchecked == 0,
+		Damaged: s.Damaged, Hinderers: s.Hinderers, Excused: s.Excused, LastNumber: s.LastNumber,
 	}
-	return strings.Join(names, ", ")
 }

@@ -15,7 +15,22 @@ type retrier struct {
 
 // keepsUnreadable reports whether the disk must stay as it is, since a change would make its provisional damage final.
 func (r *Replica) keepsUnreadable() bool {
-	return r.disk.Provisional() && r.cfg.count(r.canBeReliedOn) < r.cfg.quorum()
+	if !r.disk.Provisional() {
+		return false
+	}
+	whole := setOf(r.cfg.Replicas, r.canBeReliedOn)
+	return whole.Len() < r.cfg.quorum() && !r.unexcusedHoldTheLog(whole)
+}
+
+// unexcusedHoldTheLog reports whether these whole disks are enough beside an excuse. Every commit since the fence is on a quorum
+// of the unexcused replicas, so each excused one stands for a whole disk. But newer entries may then be left with one copy.
+// So the errors must have lasted, and all of the unexcused must be in reach, since any of them may know that the excuse has ended.
+func (r *Replica) unexcusedHoldTheLog(whole Set) bool {
+	excused := r.excuses()
+	if excused.Has(r.cfg.Index) || r.now-r.began < r.cfg.FenceAfter/2 || r.nonVoters()&^excused != 0 {
+		return false
+	}
+	return whole&^excused != 0 && (whole|excused).Len() >= r.cfg.quorum()
 }
 
 // votesUnsaved reports whether the replica answers its invitation though the view is not on its disk. Waiting could be for ever,

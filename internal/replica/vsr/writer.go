@@ -1,6 +1,7 @@
 package vsr
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -21,6 +22,7 @@ type writer struct {
 	busy    bool
 	started time.Duration
 	time    recentWrite
+	portion portion
 }
 
 // flush saves the view before any entry of that view, and the retention point
@@ -34,7 +36,7 @@ func (r *Replica) flush() {
 		return
 	}
 	meta, stale, aside, cut, install := r.meta, w.saved != r.meta || w.resave, w.aside, w.cut, w.install
-	entries := r.log.entries(w.written+1, head, r.cfg.PipelineBytes)
+	entries := r.log.entries(w.written+1, head, w.portion.limit(&r.cfg))
 	w.written, w.resave = w.written+Op(len(entries)), false
 	w.aside, w.cut, w.install, w.cutting, w.busy, w.started = nil, nil, false, cut != nil, true, r.now
 	r.run(LaneLog, "write the log", func() (err error) {
@@ -57,6 +59,12 @@ func (r *Replica) flush() {
 	}, func() {
 		w.saved, w.cutting, w.busy = meta, false, false
 		w.time.add(r.now-w.started, r.now)
+		if len(entries) > 0 || install {
+			r.work.stored = r.now
+		}
+		if !stale && cut == nil && !install {
+			w.portion.learn(&r.cfg, entries, r.now-w.started)
+		}
 		r.counts.SetAside += uint64(len(aside))
 		if !w.install {
 			w.synced = w.written
@@ -65,6 +73,38 @@ func (r *Replica) flush() {
 			r.installed()
 		}
 	}, nil)
+}
+
+// A portion bounds a job by time, so that a slow disk shows its progress. With the whole backlog, each job would take longer than the last.
+type portion struct {
+	bytes int64         // or 0 until a job has been timed
+	sync  time.Duration // what the last of the smallest jobs took
+}
+
+// portionGrowth is the most by which a portion grows after a job that was slow for its sync.
+const portionGrowth = 8
+
+// leastPortion is 32 KiB by default.
+func (c *Config) leastPortion() int64 { return int64(max(c.ChunkBytes/64, 2*HeaderSize)) }
+
+func (p *portion) limit(cfg *Config) int64 { return cmp.Or(p.bytes, portionGrowth*cfg.leastPortion()) }
+
+// learn gives a job's bytes a tenth of a fence's delay. That is beside the time of its sync, which a smaller job would not shorten.
+func (p *portion) learn(cfg *Config, entries []Entry, took time.Duration) {
+	size, least := int64(0), cfg.leastPortion()
+	for i := range entries {
+		size += int64(entries[i].Size())
+	}
+	if size <= 2*least {
+		p.sync = took
+	}
+	aim := max(cfg.FenceAfter/10, 2*cfg.Suspect, p.sync/2)
+	forBytes := max(took-p.sync, min(took, aim/portionGrowth), 1)
+	bytes := int64(min(float64(size)*float64(aim)/float64(forBytes), float64(cfg.PipelineBytes)))
+	if cfg.unusual(took) == 0 { // a quick job shows only what the disk can do at least
+		bytes = max(bytes, p.limit(cfg))
+	}
+	p.bytes = max(bytes, least)
 }
 
 // truncate removes the entries after op, which are not committed.
@@ -100,5 +140,5 @@ func (r *Replica) applicable() Op {
 
 // diskStalled reports whether a write has run for several timeouts longer than a quorum would need.
 func (r *Replica) diskStalled() bool {
-	return r.writer.busy && r.now-r.writer.started > 4*r.timeout()+r.tempo().viewTime()
+	return r.writer.busy && r.now-r.writer.started > latelyTimeouts*r.timeout()+r.tempo().viewTime()
 }

@@ -3,6 +3,10 @@
  *
  * A primary fences a replica by logging a roster that names no run of it. Once that is committed, later entries excuse
  * the replica, and a cold start need not wait for it. Only the last replica is ever fenced here.
+ *
+ * Whether a replica works decides only when it is fenced, invited or named by an operator. Here each of those may
+ * happen at any time, beside a primary too, and so may a cold start. Two rules are more than timing: who may give up
+ * an unreadable disk beside an excuse, and when the excused replica is readmitted.
  */
 
 /* Each of these must make the check fail. */
@@ -14,6 +18,8 @@
 #define EXCUSE_UNSAVED          45
 #define EXCUSE_BESIDE_A_PERMIT  46
 #define FORGIVE_THE_ABSENT      47
+#define READMIT_WITHOUT_QUORUM  48
+#define RELY_ON_THE_EXCUSED     49
 
 #define LAST (N - 1)
 
@@ -23,6 +29,7 @@ byte hiddenRecall[N];
 byte missed[N];                  /* the view of a start that an operator made without it while a fence may have stood */
 byte invitedExcuse[CANDIDACIES]; /* the view of the candidate's last entry, if it goes without the last replica on that entry's excuse */
 bool invitedFenced[CANDIDACIES]; /* by the candidate's log, a fence may still stand */
+bool untimely;                   /* see checkStartable */
 
 #define fencedIn(e)       (runs[(e) * N + LAST] == 0)
 #define mayExcuse(e)      (fencedIn(e) && !(excused & bitOf(e)) && (committed & bitOf(since[(e) * N + LAST])))
@@ -59,6 +66,41 @@ inline renewIfFenced() {
 	fi
 }
 
+/* Sets t to whether the newest log of the other replicas excuses the last one, and none of them has recalled it since. */
+inline findExcuse() {
+	t = head[0];
+	for (k : 1 .. LAST - 1) { t = (before(t, head[k]) -> head[k] : t) };
+	for (k : 0 .. LAST - 1) { t = (recalled[k] > viewOf[t] -> 0 : t) };
+	t = excused >> t & 1
+}
+
+/* Beside an excuse, replica i counts the whole disks among the others, which have every commit since the fence. The excused
+   replica stands for one more, unless there are none. What i would keep, which is the log through entry e, may end the excuse. */
+inline countBesideExcuse() {
+	head[i] = e; findExcuse(); head[i] = 0;
+	if
+	:: t && i != LAST -> count = (count > whole[LAST] || MISTAKE == RELY_ON_THE_EXCUSED && whole[LAST] -> count + !whole[LAST] + (count == whole[LAST]) : 0)
+	:: else
+	fi
+}
+
+/* Sets e to whether the primary i may admit replica j. It ends an excuse only while its members are a quorum. */
+inline mayAdmit() {
+	for (k : 0 .. LAST - 1) { count = count + (member[k] && view[k] == view[i]) };
+	e = j != LAST || !(excused & bitOf(head[i])) || count >= QUORUM || MISTAKE == READMIT_WITHOUT_QUORUM || UNREADABLE != 1
+}
+
+/* Replica i is about to take entry e from the primary that made entry t. */
+inline noteLateEntry() { untimely = untimely || UNREADABLE == 1 && !leading[viewOf[t] % N] && !fencedIn(e) }
+
+/* Once read errors have passed, a cold start is possible. That is about progress, so it leaves out two things that the model allows and
+   the code's timers do not: a cold start that invites an excused replica for no reason, and a readmission that arrives seconds after its primary's end. */
+inline checkStartable() {
+	findExcuse();
+	members(emptied & ~(t << LAST));
+	assert(count < QUORUM || provisional != 0 || untimely)
+}
+
 /* The candidate i may go without a replica that its log excuses. */
 inline chooseExcuse() {
 	if
@@ -86,7 +128,8 @@ inline noteInvitation() {
 	:: t != 0 && count >= QUORUM -> for (k : 0 .. N - 1) { invitedRun[c * N + k] = boot[k] } /* that would be too many bad disks */
 	:: else -> aged = aged | t; for (k : 0 .. LAST - 1) { missed[k] = ((t >> k & 1) -> invitedView[c] : missed[k]) }
 	fi;
-	invitedRun[c * N + LAST] = (invitedExcuse[c] != 0 -> 0 : invitedRun[c * N + LAST])
+	invitedRun[c * N + LAST] = (invitedExcuse[c] != 0 -> 0 : invitedRun[c * N + LAST]);
+	untimely = untimely || UNREADABLE == 1 && invitedCold[c] && invitedExcuse[c] == 0
 }
 
 /* Entry 2 stands for a committed fence and its excuse. The last replica runs on, and knows of neither. */

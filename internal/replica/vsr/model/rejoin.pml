@@ -400,11 +400,12 @@ inline hide() {
 inline giveUp() {
 	for (k : 0 .. N - 1) { count = count + whole[k] };
 	select (e : 0 .. made);
+	withFences(countBesideExcuse());
 	if
 	:: (count >= QUORUM || MISTAKE == GIVE_UP_AT_ONCE) && (e == 0 || holds(hiddenHead[i], e)) ->
 		head[i] = e; view[i] = (viewOf[e] > view[i] -> viewOf[e] : view[i]);
 		emptied = emptied | bitOf(i); endProvisional();
-		members(emptied); assert(count < QUORUM || UNREADABLE == 2)
+		members(emptied); assert(count < QUORUM || UNREADABLE == 2 || FENCE)
 	:: else
 	fi
 }
@@ -552,8 +553,9 @@ active proctype cluster() {
 		/* or admits a run that has asked to rejoin. */
 		:: leading[i] && made < ENTRIES ->
 			select (j : 0 .. N - 1);
+			e = true; withFences(mayAdmit());
 			if
-			:: runs[head[i] * N + j] != boot[j] -> d_step { withFences(renewIfFenced()); append(i); admit(j, boot[j]); acked[i * N + j] = 0 }
+			:: e && runs[head[i] * N + j] != boot[j] -> d_step { withFences(renewIfFenced()); append(i); admit(j, boot[j]); acked[i * N + j] = 0 }
 			:: else
 			fi
 #if FENCE
@@ -567,7 +569,7 @@ active proctype cluster() {
 			if
 			:: viewOf[t] > 0 && viewOf[t] >= view[i] && viewOf[t] % N != i && holds(t, e) ->
 				withDeadlines(select (c : 0 .. 1); skip);
-				d_step { follow(); skip }
+				d_step { withFences(noteLateEntry()); follow(); skip }
 			:: else
 			fi
 		/* A replica stands in its next view, and invites the present run of each. */
@@ -650,7 +652,11 @@ active proctype cluster() {
 #if UNCHECKED
 		skip; d_step { findGoodCopies(); skip };
 #endif
-done:		i = 0; j = 0; k = 0; e = 0; t = 0; c = 0; count = 0; voters = 0
+done:		skip;
+#if FENCE && UNREADABLE == 1
+		d_step { checkStartable(); skip };
+#endif
+		i = 0; j = 0; k = 0; e = 0; t = 0; c = 0; count = 0; voters = 0
 	};
 	od
 }

@@ -1,0 +1,58 @@
+package admin
+
+import (
+	"fmt"
+	"slices"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// Remedy returns the least that an operator must do for the group to commit again.
+func (o Overview) Remedy() vsr.Remedy {
+	reports := make([]vsr.Report, len(o.Replicas))
+	for i, r := range o.Replicas {
+		if r.Absent() || r.Opening {
+			continue
+		}
+		reports[i] = vsr.Report{
+			Answers: true, Serves: o.Primary != nil, Waits: len(r.WaitingFor) > 0, Lacks: r.KnownToLack(), Damaged: r.Damaged, LastNumber: wire.Commit(r.LastNumber),
+		}
+		for _, peer := range r.Hinderers {
+			reports[i].Hinderers |= 1 << peer
+		}
+		for peer, standing := range r.Standings {
+			reports[i].Excused |= vsr.Set(wire.Flag(standing.Excused, 1)) << peer
+		}
+	}
+	return vsr.ChooseRemedy(reports)
+}
+
+// advise puts a remedy into words. The command that starts without replicas may be for several groups, so a warning names that.
+func (o Overview) advise(remedy vsr.Remedy) (advice string) {
+	named := remedy.Replicas.List()
+	switch remedy.Step {
+	case vsr.Wait:
+		return ""
+	case vsr.StartWithout, vsr.Replace:
+		advice = "start or replace " + ListReplicas(named)
+	case vsr.BringBack:
+		advice = fmt.Sprintf("start %s. At least %d of them must come back with its own disk; if too many disks are lost for that, "+
+			"replacing them does not help, and only \"harrowgate salvage\" does", ListReplicas(named), remedy.Needed)
+	case vsr.Salvage:
+		return fmt.Sprintf("unless some of %s get their own disks back, or can read them again, only \"harrowgate salvage\" helps", ListReplicas(named))
+	}
+	if running := slices.DeleteFunc(named, func(i int) bool { return o.Replicas[i].Absent() || o.Replicas[i].Opening }); len(running) > 0 {
+		advice += fmt.Sprintf(". Although running, %s cannot vote, because of a disk that hangs, exits that keep coming, "+
+			"or connections to the others that fail; see the log there, and stop a replica before you replace it", ListReplicas(running))
+	}
+	return advice
+}
+
+// hinders reports whether a replica that answers could not vote in a start without some replicas.
+func (o Overview) hinders(index int, absent []int) bool {
+	own := o.Replicas[index].Hinderers
+	return slices.Contains(own, index) || slices.ContainsFunc(o.Replicas, func(r Replica) bool {
+		return !r.Absent() && !slices.Contains(absent, r.Index) && (slices.Contains(r.Hinderers, index) || slices.Contains(own, r.Index))
+	})
+}

@@ -1,0 +1,99 @@
+package vsr
+
+import (
+	"slices"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// A Report is what an operator learns from one replica of a group that may have stopped. The zero Report is of one that does not answer.
+type Report struct {
+	Answers bool
+	Serves  bool // under a primary that commits
+	Waits   bool // for some other replica
+	// Lacks says that its disk is known to lack something, and Damaged that a cold start counts it as a bad one.
+	Lacks, Damaged     bool
+	Hinderers, Excused Set // as in Status
+	LastNumber         wire.Commit
+}
+
+// A Step is what an operator must do for a group, from the least to the most drastic.
+type Step uint8
+
+// The steps. Each but the last is also done away with by mending the replicas that it names.
+const (
+	// Wait is for a group that works, or will by itself.
+	Wait Step = iota
+	// StartWithout gives the others leave to start without the replicas.
+	StartWithout
+	// Replace gives the replicas empty disks. An operator's start uses no excuse, and would count too many bad disks.
+	Replace
+	// BringBack needs some of the replicas with their own disks.
+	BringBack
+	// Salvage goes back in time, since a quorum of the disks that answer are bad.
+	Salvage
+)
+
+// A Remedy is the least that ends a group's stop.
+type Remedy struct {
+	Step     Step
+	Replicas Set
+	Needed   int // of those, for BringBack
+	// Voters are the most replicas that could vote together.
+	Voters Set
+}
+
+// ChooseRemedy takes a Report of each of a group's replicas.
+func ChooseRemedy(reports []Report) Remedy {
+	size, voters := len(reports), mostVoters(reports)
+	among := func(is func(Report) bool) Set {
+		return voters & setOf(size, func(i int) bool { return is(reports[i]) })
+	}
+	quorum, absent := size/2+1, (Set(1)<<size-1)&^voters
+	excused := setOf(size, func(i int) bool {
+		return voters != 0 && among(func(r Report) bool { return r.Excused.Has(i) }) == voters
+	})
+	awaited, lacking := absent&^excused, among(func(r Report) bool { return r.Lacks || r.Damaged })
+	damaged := among(func(r Report) bool { return r.Damaged }) &^ excused
+	excess := (awaited | lacking&^excused).Len() - quorum + 1
+	switch {
+	case among(func(r Report) bool { return r.Serves }) != 0:
+	case damaged.Len() >= quorum:
+		return Remedy{Step: Salvage, Replicas: damaged, Voters: voters}
+	case awaited == 0 || voters != 0 && among(func(r Report) bool { return r.Waits }) == 0:
+	case (absent | lacking).Len() < quorum:
+		return Remedy{Step: StartWithout, Replicas: absent, Voters: voters}
+	case excess <= 0:
+		return Remedy{Step: Replace, Replicas: awaited, Voters: voters}
+	default:
+		return Remedy{Step: BringBack, Replicas: awaited, Needed: min(excess, awaited.Len()), Voters: voters}
+	}
+	return Remedy{Voters: voters}
+}
+
+// mostVoters returns the largest set of replicas of which none calls another a hinderer. Of such sets it takes the one that
+// the others blame least, then that with the most whole disks, and then that with the newest log.
+//
+// Two that are out of touch blame each other. One that is blamed without that is at fault: it cannot know that it keeps exiting.
+func mostVoters(reports []Report) (best Set) {
+	var faulty Set
+	for i, r := range reports {
+		faulty |= r.Hinderers & setOf(len(reports), func(other int) bool { return !reports[other].Hinderers.Has(i) })
+	}
+	var bestMerit []int64
+	for set := Set(1); set < 1<<len(reports); set++ {
+		var blame, whole, newest int64
+		fits := set&faulty == 0
+		for i, r := range reports {
+			if blame += int64((r.Hinderers & set).Len()); !set.Has(i) {
+				continue
+			}
+			fits, newest = fits && r.Answers && r.Hinderers&set == 0, max(newest, int64(r.LastNumber))
+			whole += int64(wire.Flag(!r.Lacks && !r.Damaged, 1))
+		}
+		if merit := []int64{int64(set.Len()), -blame, whole, newest}; fits && slices.Compare(merit, bestMerit) > 0 {
+			best, bestMerit = set, merit
+		}
+	}
+	return best
+}

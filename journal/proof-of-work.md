@@ -1,0 +1,40 @@
+# Fences go by proof of work
+
+## The problem
+
+[Fences](fences.md) lost nothing within P9, but they stopped groups that could have gone on, and `status` then named no command, or `salvage`. A review, by a model, simulated 264 pairs of faults at `4935ae46`: 46 ended in a stop with no command that worked.
+
+There were two roots.
+
+- Six places guessed from outside whether a replica worked, and each took "no bad sign yet" for health. A new process, a new connection and an idle disk all passed. Each fix had added one more sign.
+- The remedy knew only silence. `start --without` refused a replica that answered, and any group with a primary.
+
+## The decision
+
+A replica proves that it works, and one clock counts the time without proof. One function chooses the remedy, for `status` and for the test. [The rules](../docs/internals/replication.md#proof-of-work) are in the internals.
+
+`TestEveryStopHasACommand` crosses the faults. With `-pairs` it runs each of 684 pairs in eight kinds of group, and otherwise in one.
+
+## What was tried
+
+| design | outcome |
+|---|---|
+| Count whole disks among the unexcused only, for an unreadable log | Unsafe by itself. A readmission that cannot commit ends the excuse of a disk that has given up its files, and passing errors then need a salvage. Spin shows it with `READMIT_WITHOUT_QUORUM`. |
+| The same, with readmission only under a working quorum | Spin found one more way: the readmission reaches only the excused replica. So a cold start now disregards the log of an excused replica that could not vote. The model holds in 2.5 million states, but for a readmission that arrives seconds after its primary's end, which the 5 s of retries rule out. |
+| A replica is level if it has the last commit that it knows of | One that hears nothing was level for ever. It must also hear its primary. |
+| Copying always makes the clock stand still, and never puts it back | A replica that waited for room now and then added up its pauses, and was rebuilt while it gained. That is now so only after three runs that never rejoined. |
+| Jobs of the log writer that take a second in all | With syncs of 5 s, each job shrank to one entry. The second is now for the bytes, beside the sync. |
+| Take a job of one entry for the time of a sync | A large entry on a slow disk then made the next job eight times as long. Only small jobs count. |
+| A replica cannot vote if its path for entries has stalled | A site that lost large packets was then never invited, though its votes get through and the others need no more. Invitations go by beats, and an operator's start by either. |
+| A replica cannot vote until its beat echoes ours | Every cold start took one beat longer. A new run now has a timeout for that. |
+| The remedy takes the largest set in which none blames another | Two replicas that kept exiting vouched for each other, since neither knew of its own past. Blame that is not returned now excludes a replica. |
+| Let fenced replicas that kept their memory count again | Not built. Spin loses a write: `READMIT_THE_SAME_RUN`. |
+
+The test of pairs also showed two stops that were not known. A cold start was preferred to an election that needed fewer votes, although one replica could not answer. And a candidacy waited up to 9.6 s for the vote of a run that had ended.
+
+## The cost
+
+- Two bytes in each beat, and a write of the meta record every few seconds while there is no primary.
+- After a write to the log that took over 20 ms, a large backlog can take one more sync.
+- A site that returns from a power cut beside the others rejoins after their start, and does not take part in it.
+- While some replicas are of release 0.7.0, those are fenced only if they are silent or their disks hang.
