@@ -13,3 +13,7 @@ Seed 840137330 at `aa791f6d` never commits a command of its own set-up. Sites ar
 ## A fence that only the candidate has
 
 `harrowgate-sim -focus gateways -replay 1` fails at `4935ae46`: "kept op 18, which has a deadline, though its voters knew that it was never committed". Op 19, which was not committed either, fences replicas 1 and 3. The candidate has that entry, so it does not count those two as witnesses. The oracle means to leave fenced voters out too, but goes only by the rosters in members' votes, and the candidate's own vote is sent to nobody. It was a gap in the oracle, which now also takes the roster of the candidate's last entry, as the candidate does. The seed passes. A voter that this entry fences has no vote that counts, so the promise about what the voters could show is as it was.
+
+## Mended: an operator's start that the oracle overlooked
+
+`-focus fences,salvage -replay 9567` failed at `4935ae46`: "the group commits nothing, though its log excuses the lost site". An operator's start had opened a view, which ends all excuses, and the power failed before that entry was committed. The group rightly waited. The oracle went by the last committed entry, and now follows such a start too. With only that change, the seed passes at the commit where it failed.
