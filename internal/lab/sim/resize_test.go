@@ -220,3 +220,21 @@ func TestNewReplicasLeaveSourcesThatNeverGetTheFork(t *testing.T) {
 		w.expect(w.now-began < 500*ms, fmt.Sprint("a write waits under 500 ms, not ", w.now-began))
 	})
 }
+
+// One new replica has the fork, which is committed, so it gives the others all that they lack.
+func TestAResizeEndsAfterAPowerCutAtItsForkThoughAnOldMachineStaysDown(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{3, 5} {
+		script(t, planOf(3), func(w *World, old []*machine) {
+			w.put()
+			c := w.startResize(size)
+			w.awaitProposal(c, each(c.machines[1:], func(m *machine) { m.crash(true) }))
+			w.until("a new replica had the fork", func() bool { return c.machines[0].node.Lineups().Current.Number == c.plan.Number })
+			w.runFor(10 * ms)
+			all := slices.Concat(old, c.machines)
+			each(all, func(m *machine) { m.crash(true) })()
+			each(all[1:], (*machine).start)()
+			w.awaitResize(c)
+		})
+	}
+}

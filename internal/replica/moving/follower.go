@@ -83,6 +83,9 @@ type Follower struct {
 	// Gained, if it is set, is called when the copy lacks fewer entries than ever before, and whenever its node has applied them all.
 	Gained func()
 
+	// standIn, while it is set, is dialled in the place of every source.
+	standIn func(ctx context.Context) (net.Conn, error)
+
 	haste   haste
 	held    vsr.Recovered
 	peers   []peer
@@ -188,9 +191,7 @@ func (f *Follower) repeat(ctx context.Context, node Node, round func() (pause ti
 		if f.Roams {
 			f.Home = f.source
 		}
-		for i := range f.peers {
-			f.hangUp(i)
-		}
+		f.turnTo(nil)
 	}()
 	for {
 		pause, err := round()
@@ -269,7 +270,7 @@ func (f *Follower) send(ctx context.Context, replica int, r request) (err error)
 	if p.conn == nil {
 		ctx, cancel := context.WithTimeout(ctx, f.haste.patience())
 		defer cancel()
-		if p.conn, err = f.Dial(ctx, replica, f.Book.Address(replica, p.failures)); err != nil {
+		if p.conn, err = f.dial(ctx, replica); err != nil {
 			p.conn, p.failures, f.away = nil, p.failures+1, 0
 			return setback{fmt.Errorf("replica %d: %w", replica, err)}
 		}
@@ -278,6 +279,21 @@ func (f *Follower) send(ctx context.Context, replica int, r request) (err error)
 	f.Goal.sign(&r)
 	p.unanswered++
 	return f.use(replica, func() error { return p.line.Encode(&r) })
+}
+
+func (f *Follower) dial(ctx context.Context, replica int) (net.Conn, error) {
+	if f.standIn != nil {
+		return f.standIn(ctx)
+	}
+	return f.Dial(ctx, replica, f.Book.Address(replica, f.peers[replica].failures))
+}
+
+// turnTo hangs up on all sources, and sets or ends a stand-in.
+func (f *Follower) turnTo(standIn func(context.Context) (net.Conn, error)) {
+	f.standIn = standIn
+	for i := range f.peers {
+		f.hangUp(i)
+	}
 }
 
 // read returns the answer to the oldest request that has had none.
@@ -310,7 +326,10 @@ func (f *Follower) receive(replica int) (answer, error) {
 	if f.Roams && a.Primary >= 0 {
 		f.away = a.Away
 	}
-	moved, err := f.Book.Learn(a.Book)
+	var moved []int
+	if f.standIn == nil { // whose book is of another lineup
+		moved, err = f.Book.Learn(a.Book)
+	}
 	for _, i := range moved {
 		f.hangUp(i)
 	}

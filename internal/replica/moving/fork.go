@@ -32,7 +32,7 @@ type Fork struct {
 	peer    int // the last that was asked
 }
 
-func (*Fork) sign(*request) {}
+func (k *Fork) sign(r *request) { r.Heir = k.Lineup }
 
 func (k *Fork) judge(a *answer) error {
 	if k.isRival(a.Since) || a.Given >= k.Lineup && a.Current != k.Lineup && a.Next != k.Lineup && !a.SplitOff {
@@ -45,9 +45,14 @@ func (k *Fork) judge(a *answer) error {
 func (k *Fork) isRival(since uint64) bool { return since != 0 && since != k.Since }
 
 // stranded asks a peer, since the old replicas go once the new ones have a primary. A replica that is late then rejoins as any other.
+// A peer that has the fork, and has had no primary, stands in for the sources until the next setback.
 func (k *Fork) stranded(ctx context.Context, f *Follower, node Node) error {
 	if node != nil && k.reached(node) != nil {
 		return k.reached(node)
+	}
+	if f.standIn != nil {
+		f.turnTo(nil)
+		return nil
 	}
 	if f.haste.on {
 		return nil // another source is quicker
@@ -60,6 +65,8 @@ func (k *Fork) stranded(ctx context.Context, f *Follower, node Node) error {
 			node.BeginLate(a.Fork)
 		}
 		return errReached
+	} else if peer := k.peer; a.Current == k.Lineup {
+		f.turnTo(func(ctx context.Context) (net.Conn, error) { return k.DialPeer(ctx, peer) })
 	}
 	return nil
 }

@@ -42,6 +42,8 @@ type request struct {
 	Since  uint64 // of the asker's move
 	// Archived says that a tap wants the entries even if only the archive has them.
 	Archived bool
+	// Heir, unless it is 0, is the lineup whose fork the asker has yet to reach.
+	Heir vsr.Lineup
 	// Address is where its peers will dial the asker.
 	Address   string
 	Offer     lineup.Offer // for wantFork and wantWithdrawal
@@ -65,6 +67,14 @@ type answer struct {
 	Refusal  string // why the request was not granted
 	Entries  [][]byte
 	Chunk    vsr.Chunk
+}
+
+// lendFork has a replica that has reached its lineup's fork serve a peer that has not, since all entries through the fork are
+// committed. The old replicas may have restarted before they learned that, and cannot lend the last of them.
+func (s *State) lendFork(heir vsr.Lineup) {
+	if heir != 0 && s.View.Lineup() == heir && s.Current == heir && !s.Elected {
+		s.Serving, s.Ended, s.Primary = true, true, -1
+	}
 }
 
 // State is what a replica says of itself to a follower.

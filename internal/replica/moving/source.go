@@ -86,6 +86,7 @@ func (s *Source) Serve(ctx context.Context, conn io.ReadWriter, mover int) {
 			unforked = s.Replica.Withdraw(mover, r.Offer.Lineup)
 		}
 		a := answer{State: s.Replica.State(), Unforked: unforked != nil && unforked()}
+		a.lendFork(r.Heir)
 		if err := s.grant(ctx, mover, &r, &a); err != nil {
 			a.Refusal, steppedDown = err.Error(), steppedDown || errors.Is(err, errHandsOver)
 		}
