@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -85,7 +86,8 @@ With no limit, a record is kept until every named consumer that covers it has
 read it, and for good if none covers it. Up to an eighth of the disk budget, such
 records cost only their own bytes. More hold the log, and a full disk refuses new writes.
 With a limit, older records are dropped even if nobody has read them.
-In a cluster of several groups, the size is that of each.
+In a cluster of several groups, the size is that of each. Without an archive, a size
+that the disk budget has no room for is refused, with the largest that fits.
 
 --keep-at-least keeps records for so long though they have been read. If those fill
 the disk, new writes wait. The two limits count before it.
@@ -130,6 +132,9 @@ budget. --discard accepts that loss.`,
 		} else if *survives {
 			return errors.New("--store-survives-a-site needs --archive")
 		}
+		if err := checkSizeLimit(ctx, op, change); err != nil {
+			return err
+		}
 		if change.MaxBytes != nil || change.Archive != nil {
 			switch losses, err := archiveLosses(ctx, op, change, *discard); {
 			case err != nil:
@@ -155,6 +160,36 @@ budget. --discard accepts that loss.`,
 			}
 		}))
 	})
+}
+
+// checkSizeLimit refuses a new size limit that could not keep writes going. It does not wait for a group without a primary.
+// The limit that some group has already may be given again, as after a salvage has raised it.
+func checkSizeLimit(ctx context.Context, op *cli.Operator, change admin.Configure) (refusal error) {
+	if change.MaxBytes == nil {
+		return nil
+	}
+	first, err := op.Groups[0].Primary(ctx)
+	if err != nil {
+		return err
+	}
+	least := int64(math.MaxInt64)
+	for i, group := range op.Groups {
+		primary := first
+		if i > 0 {
+			seen := group.Glance(ctx)
+			if seen.Primary == nil {
+				continue
+			}
+			primary = seen.Replicas[*seen.Primary].Status
+		}
+		if has := primary.Retention.MaxBytes; has > 0 && has <= *change.MaxBytes && *change.MaxBytes < has+int64(config.MiB) {
+			return nil
+		}
+		if why := primary.UnfitLimit(change); why != "" && primary.Capacity.LargestLimit < least {
+			least, refusal = primary.Capacity.LargestLimit, fmt.Errorf("nothing was changed: %s. Give that or less, raise disk_budget, or add --archive", why)
+		}
+	}
+	return refusal
 }
 
 // archiveLosses says what a change of retention would cost each group's archive, or returns "". It waits for a

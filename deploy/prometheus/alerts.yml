@@ -167,6 +167,13 @@ groups:
             Writes will stop within 12 hours, because
             {{ if $labels.consumer }}consumer '{{ $labels.consumer }}' has stopped or is too slow{{ else }}nobody reads '{{ $labels.topic }}{{ $labels.followed_prefix }}'{{ end }}.
           runbook: Full disk
+      - alert: HarrowgateSizeLimitTooLarge
+        expr: max by (group) (harrowgate_log_limit_too_large and on(instance) harrowgate_replica_primary == 1) == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: The disk budget has no room for retention --max-size beside the checkpoints. harrowgate status gives the size that fits.
+          runbook: Full disk
       - alert: HarrowgateDiskFull
         expr: harrowgate_log_full == 1
         for: 30s

@@ -254,6 +254,14 @@ tests:
       - expr: count by (instance) (ALERTS{alertname="HarrowgateDiskFilling", alertstate="firing"})
         eval_time: 10m
         exp_samples: [{labels: '{instance="r1"}', value: 1}]
+  - name: the checkpoints outgrow the size limit, which is then lowered
+    interval: 1m
+    input_series:
+      - {series: 'harrowgate_log_limit_too_large{instance="r0"}', values: 1x15 0x15}
+      - {series: 'harrowgate_replica_primary{instance="r0"}', values: 1x30}
+    promql_expr_test:
+      - {expr: &outgrown 'count(ALERTS{alertname="HarrowgateSizeLimitTooLarge", alertstate="firing"})', eval_time: 12m, exp_samples: [{labels: '{}', value: 1}]}
+      - {expr: *outgrown, eval_time: 20m, exp_samples: []}
   - name: the size limit leaves the archive no room, and is then raised
     interval: 1m
     input_series:

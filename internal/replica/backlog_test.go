@@ -54,7 +54,11 @@ func (f follower) readAll(t *testing.T, l *link) bool {
 	if f.connectMQTT(l) != wire.Registered {
 		return false
 	}
-	expect(t, "its open", f.do(l, wire.PositionOpen, 0), wire.OK)
+	open := f.send(l, wire.PositionOpen, 0)
+	if l.positioned(open) == 0 { // one that needs no log waits for a beat, and the last may have just been sent
+		l.pass(2 * TickInterval)
+	}
+	expect(t, "its open", l.positioned(open), wire.OK)
 	expect(t, "its commit", f.do(l, wire.PositionAdvance, l.state.Commit), wire.OK)
 	return true
 }

@@ -1,11 +1,11 @@
 package replica
 
 import (
+	"crypto/sha512"
 	"fmt"
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
@@ -38,5 +38,40 @@ func TestASizeLimitOfThreeQuartersFreesADiskThatCheckpointsHelpToFill(t *testing
 		}
 		l.pass(2 * TickInterval)
 	}
-	knownbug.Expect(t, shown)
+	expect(t, "the outcome", shown, nil)
+	lowered := l.node.applied.keeping.Limit
+	l.restartAll()
+	l.pass(settleTime)
+	l = l.connect(l.primary())
+	expect(t, "the limit is lower, also after a restart", lowered < tinyBudget*3/4 && l.node.applied.keeping.Limit < tinyBudget*3/4, true)
+
+	expect(t, "a limit beyond the disk", l.operate(broker.AppendConfigure(nil, broker.Limits{MaxBytes: 2 * tinyBudget}, broker.FieldMaxBytes)), nil)
+	l.pass(time.Second)
+	expect(t, "the limit in force", l.node.applied.keeping.Limit, 2*tinyBudget)
+}
+
+func TestAFullDiskHasAllowedForTheCheckpointsOfNewGateways(t *testing.T) {
+	const budget = 8 << 20
+	l, _ := stoppedConsumer(t, budget, 0)
+	l.allowTopics(t, 100_000)
+	for n := 0; l.disks[0].Used() < budget/5*3; n++ {
+		expect(t, "a write", l.write(fmt.Sprint("meter-", n), 1, budget/500), wire.Applied)
+		l.pass(2 * TickInterval)
+	}
+	// Their names differ throughout, so that a checkpoint grows nearly as fast as the log.
+	for gateway, result := 0, wire.Applied; result == wire.Applied; gateway++ {
+		name := fmt.Sprintf("%x", sha512.Sum512(fmt.Append(nil, gateway)))
+		result = l.outcome(l.settle(submitOf(fmt.Sprint("g", gateway), 1, 1, "t/"+name+name[:120])))
+		l.pass(TickInterval)
+	}
+	for _, age := range []time.Duration{time.Hour, 2 * time.Hour} { // as many checkpoints as freeing the log takes
+		expect(t, "a change", l.operate(broker.AppendConfigure(nil, broker.Limits{MaxAge: age}, broker.FieldMaxAge)), nil)
+		for _, n := range l.nodes {
+			n.vsr.Checkpoint()
+		}
+		l.pass(time.Second)
+	}
+	if used := l.node.Status().DiskUsed; used > budget*91/100 {
+		t.Errorf("%d bytes of %d are used", used, budget)
+	}
 }

@@ -3,9 +3,11 @@ package replica
 import (
 	"bytes"
 
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/budget"
+	"corvale.example/harrowgate/internal/replica/capacity"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -15,6 +17,7 @@ import (
 type diskUse struct {
 	budget.Gauge
 	report    budget.Report
+	expected  int64 // the size at which the next checkpoints count
 	unwritten int64 // commands that are queued or proposed, and not yet applied
 	// usedWhenFull is what was used when the cluster last became full, or this process started.
 	usedWhenFull int64
@@ -23,6 +26,10 @@ type diskUse struct {
 // watchDisk decides whether this replica's disk is full and, on the primary, whether the cluster's is.
 func (n *Node) watchDisk() {
 	b, now := &n.budget, n.host.Now()
+	if !n.applied.Full || b.expected == 0 || n.applied.checkpointBytes < b.expected { // the reserve allows for what a full disk still takes
+		b.expected = n.applied.checkpointBytes
+	}
+	n.disk.Expect(b.expected)
 	b.Read(budget.Reading{
 		Budget: n.config.DiskBudget, Used: n.disk.Used() + n.reads.Stats().IndexBytes,
 		Checkpoints: n.disk.Checkpoints(), Unstored: n.vsr.Unstored(), Reserve: n.disk.Reserve(),
@@ -38,6 +45,7 @@ func (n *Node) watchDisk() {
 	short := b.Full()
 	if t := n.term; t != nil {
 		n.watchCluster()
+		n.fitSizeLimit()
 		n.countTime(now)
 		// Backups' checkpoints are of the same state, and may fill their disks a little sooner.
 		short = short || !t.full && t.refusing || t.full && b.CrowdedByCheckpoints()
@@ -97,6 +105,27 @@ func (n *Node) watchCluster() {
 	}
 }
 
+// SizeLimits returns the limit on the log's size that is in force, and the largest that keeps writes going within this replica's budget.
+func (n *Node) SizeLimits() (inForce, largest int64) {
+	return n.applied.keeping.Limit, capacity.LargestSizeLimit(n.config.DiskBudget, n.applied.checkpointBytes)
+}
+
+// fitSizeLimit lowers, on the primary, a size limit that the checkpoints have outgrown. One that would not fit beside
+// a small state either was not set for this disk, so it drops no more records than it says.
+func (n *Node) fitSizeLimit() {
+	t, a := n.term, &n.applied
+	var fit broker.Fit
+	_, largest := n.SizeLimits()
+	if limit := a.Limits.MaxBytes; limit > largest && limit <= capacity.MostSizeLimit(n.config.DiskBudget) && a.localFloor() == a.floor {
+		fit = broker.Fit{Of: limit, Bytes: largest}
+	}
+	if fit != t.fit && n.Format().Has(rule.LargestInterestsGoFirst) {
+		t.fit = fit
+		t.sweep.hurryIf(t.refusing)
+		n.enqueue(sender{numbers: 1}, broker.AppendFit(nil, fit))
+	}
+}
+
 // standing returns, at the primary, how the disks that commits need would stand after so many more bytes.
 func (n *Node) standing(more int64) budget.Standing {
 	b := &n.budget
@@ -116,7 +145,7 @@ func (n *Node) standing(more int64) budget.Standing {
 // rationsWrites reports whether the room for writes is so short that some may be refused.
 // It is not while a limit on the log's size will free space in time.
 func (n *Node) rationsWrites(s *budget.Standing) bool {
-	most := n.applied.Limits.MaxBytes
+	most := n.applied.keeping.Limit
 	return s.Full || s.Room <= 0 || s.IsTight() && (most == 0 || most+n.budget.Checkpoints >= s.Capacity)
 }
 

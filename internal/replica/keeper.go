@@ -151,7 +151,7 @@ func (n *Node) keep() {
 	if n.applied.archive.Store != "" {
 		old = state.Reaching(limit / keepFromArchived)
 	}
-	spared := overdue(state, n.applied.Limits.MaxBytes)
+	spared := overdue(state, n.applied.keeping.Limit)
 	old = max(old, spared)
 	// A salvage can leave more kept records than the share allows. They too must not chase each other.
 	kept := state.Bytes - k.slack.total
@@ -179,7 +179,7 @@ func (n *Node) keep() {
 	case len(state.Parcels) > 0 && now >= k.tidyDue && (k.tidyAfter != 0 || k.releases != state.Releases):
 		k.tidyDue, work = now+tidyPause, (*keepStep).tidy
 	case state.Through < spared && now >= k.spareDue:
-		most := n.applied.Limits.MaxBytes / sparedShare
+		most := n.applied.keeping.Limit / sparedShare
 		work = func(s *keepStep) error { return s.spare(spared, most, now) }
 	case state.Through < old && now >= k.retry:
 		work = func(s *keepStep) error { return s.extend(old, now) }

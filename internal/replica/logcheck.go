@@ -102,5 +102,6 @@ func (m *machine) adopt(found vsr.Recovered) (install func(), size int64) {
 	return func() {
 		m.broker.Replace(p.state)
 		m.digest, p.state = p.digest, nil
+		m.forecast.measuring(m.broker)(p.size)
 	}, p.size
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"encoding/binary"
 	"io"
+	"math"
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
@@ -19,6 +20,7 @@ type machine struct {
 	passes   uint64 // of the sweep, since this process started
 	answered []*proposal
 	dates    loggedDates
+	forecast forecast
 	witness  func(vsr.Entry, uint64)
 }
 
@@ -49,6 +51,7 @@ type applied struct {
 	unreleased        []broker.Sample
 	passes            uint64
 	passBytes         int64
+	checkpointBytes   int64 // an estimate for the next one
 	sweeping, expired bool
 	deleting          bool
 	expiring          bool
@@ -76,6 +79,7 @@ func (m *machine) report() applied {
 	a.lineage, a.naming, a.inherited = m.broker.Lineage(), m.broker.Naming(), m.broker.InheritedLimits()
 	a.gauges, a.dueWills, a.archive = m.broker.Gauges(), m.broker.HasDueWills(), m.broker.Archiving()
 	a.splits, a.deleting = m.broker.Splits(), a.deleting || m.broker.Pruning() || m.broker.Reviewing() || m.broker.SweepingMQTT()
+	a.checkpointBytes = m.forecast.sizeOf(m.broker)
 	a.lineups, m.answered = m.broker.Lineups(), nil
 	return a
 }
@@ -114,8 +118,9 @@ func (m *machine) Summary() (digest uint64, floor wire.Commit) {
 //
 //	| digest 8 | the broker's snapshot, which has the version |
 type snapshot struct {
-	digest uint64
-	broker io.WriterTo
+	digest  uint64
+	broker  io.WriterTo
+	written func(size int64) // or nil
 }
 
 func (s snapshot) WriteTo(w io.Writer) (int64, error) {
@@ -124,13 +129,20 @@ func (s snapshot) WriteTo(w io.Writer) (int64, error) {
 		return int64(head), err
 	}
 	rest, err := s.broker.WriteTo(w)
+	if err == nil && s.written != nil {
+		s.written(int64(head) + rest)
+	}
 	return int64(head) + rest, err
 }
 
-func (m *machine) Snapshot() io.WriterTo { return snapshot{m.digest, m.broker.Snapshot()} }
+func (m *machine) Snapshot() io.WriterTo {
+	return snapshot{m.digest, m.broker.Snapshot(), m.forecast.measuring(m.broker)}
+}
 
 // Snapshot returns what a checkpoint holds, for a state whose last entry used a commit number.
-func Snapshot(state *broker.Broker) io.WriterTo { return snapshot{state.Digest(), state.Snapshot()} }
+func Snapshot(state *broker.Broker) io.WriterTo {
+	return snapshot{state.Digest(), state.Snapshot(), nil}
+}
 
 // LoadSnapshot reads the state that a checkpoint holds, and its [Status.Digest].
 func LoadSnapshot(r io.Reader) (state *broker.Broker, digest uint64, err error) {
@@ -141,9 +153,11 @@ func LoadSnapshot(r io.Reader) (state *broker.Broker, digest uint64, err error) 
 }
 
 func (m *machine) Load(r io.Reader) (vsr.Loaded, error) {
-	state, digest, err := LoadSnapshot(r)
+	counted := io.LimitedReader{R: r, N: math.MaxInt64}
+	state, digest, err := LoadSnapshot(&counted)
 	return vsr.Loaded{MayFollow: state.MayHaveReached, Install: func() {
 		m.broker.Replace(state)
 		m.digest = digest
+		m.forecast.measuring(m.broker)(math.MaxInt64 - counted.N)
 	}}, err
 }

@@ -40,6 +40,8 @@ type Disk interface {
 	Free() (int64, error)
 	// Checkpoints returns, without waiting, their part of Used.
 	Checkpoints() int64
+	// Expect says, without waiting, about how large the next checkpoints will be.
+	Expect(checkpoint int64)
 	// MakeRoom gives up files that only save time, so far as they would exceed
 	// the budget or leave the file system less than wantFree bytes.
 	MakeRoom(budget, wantFree int64) error

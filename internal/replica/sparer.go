@@ -88,7 +88,7 @@ func (n *Node) watchSpared(now time.Duration) {
 	// It harms nobody that the archive's store is slow to give those records, unless writes wait for the space that the limit would free.
 	if local := n.applied.archive.Local(); k.Through < local && !t.keeper.blocked && (!t.refusing || k.Spared <= local) {
 		t.sparer.watching = false
-	} else if !t.keeper.busy && t.sparer.givesUp(now, k, k.Bytes-t.keeper.slack.total, n.applied.Limits.MaxBytes) {
+	} else if !t.keeper.busy && t.sparer.givesUp(now, k, k.Bytes-t.keeper.slack.total, n.applied.keeping.Limit) {
 		if n.Format().Has(rule.LargestInterestsGoFirst) {
 			t.sparer.census = newCensus(k, n.host.Random())
 		} else {
@@ -100,7 +100,7 @@ func (n *Node) watchSpared(now time.Duration) {
 // giveUpLargest ends a round. It gives up the interests that hold the most, until the other records fit with a quarter of the room to spare.
 // If they fit already, something else keeps them from being copied, and each such round leaves far fewer. If it finds none, it gives up all.
 func (n *Node) giveUpLargest(c *census) {
-	t, k, limit := n.term, &n.applied.keeping, n.applied.Limits.MaxBytes
+	t, k, limit := n.term, &n.applied.keeping, n.applied.keeping.Limit
 	s, held := &t.sparer, c.holdings.Bytes()
 	room, hurried := min(limit/sparedShare, KeptLimit(n.keepingBudget()))/4*3, s.unsure
 	s.unsure, s.stretch = false, c.Spared

@@ -47,9 +47,10 @@ type term struct {
 	sweep     sweeping
 	unapplied *proposal // the last to be proposed, until it is applied
 
-	full      bool  // as last put in the queue
-	refusing  bool  // it is full, or refuses the largest holders
-	keepBytes int64 // Limits.KeepBytes, as last put in the queue
+	full      bool       // as last put in the queue
+	refusing  bool       // it is full, or refuses the largest holders
+	keepBytes int64      // Limits.KeepBytes, as last put in the queue
+	fit       broker.Fit // likewise
 	backups   backupProgress
 	ration    budget.Ration
 	ageing    budget.Ageing
@@ -85,6 +86,7 @@ func (n *Node) followView() {
 		n.budget.unwritten = 0 // every earlier proposal is applied or lost
 		now := n.host.Now()
 		n.term = &term{view: view, began: now, full: n.applied.Full, keepBytes: n.applied.Limits.KeepBytes, proposed: now, commanded: now, format: n.formats.termFormat(), heldBack: now}
+		n.term.fit = n.applied.keeping.Fit
 		n.term.stamps = stamper{n.clock, n.vsr.Grace, n.applied.timing}
 		n.term.sweep, n.term.backups = sweeping{log: &n.applied, now: n.host.Now}, backupProgress{log: &n.applied, keys: n.config.BackupKeys}
 		n.term.grants.Most, n.term.grants.Pipeline = n.config.EdgeQueueBytes/2, int(n.config.PipelineBytes)

@@ -75,15 +75,21 @@ func (e *Encoder) Bytes(b []byte) {
 //
 //	| how many bytes they share at the start | how many at the end | length | the bytes between |
 func (e *Encoder) Like(b, known []byte) {
-	start, end, most := 0, 0, min(len(b), len(known))
-	for start < most && b[start] == known[start] {
-		start++
-	}
-	for start+end < most && b[len(b)-1-end] == known[len(known)-1-end] {
-		end++
-	}
+	start, end := Shared(b, known)
 	e.Uints(uint64(start), uint64(end))
 	e.Bytes(b[start : len(b)-end])
+}
+
+// Shared returns how many bytes two texts share at the start, and how many more at the end.
+func Shared(a, b []byte) (start, end int) {
+	most := min(len(a), len(b))
+	for start < most && a[start] == b[start] {
+		start++
+	}
+	for start+end < most && a[len(a)-1-end] == b[len(b)-1-end] {
+		end++
+	}
+	return start, end
 }
 
 // Embed writes what another encoding makes.

@@ -91,3 +91,53 @@ func BenchmarkSweep(b *testing.B) {
 	}
 	b.ReportMetric(0, "ns/op")
 }
+
+// BenchmarkDrain times the sweep on a full disk whose consumer has stopped: its first pass, which
+// enters every topic in the ledger, and the passes that follow a commit of a quarter of the backlog and of all of it.
+func BenchmarkDrain(b *testing.B) {
+	heap.PreferHugePages()
+	heap.LimitGarbage()
+	m, limits := newMeters(0, 1), broker.DefaultLimits()
+	p := &primary{Broker: broker.New(), meters: m, head: vsr.Header{Last: 450e12}}
+	began := p.head.Last
+	limits.KeepBytes = 1 << 50
+	p.commit(1, func(dst []byte) ([]byte, int) {
+		return appendBilling(broker.AppendInitialLimits(dst, limits), wire.PositionOpen, 0, began), 2
+	})
+	p.issue(m.share(*listening))
+	for range 2 {
+		for from := 0; from < *gateways; from += entryCommands {
+			n := min(entryCommands, *gateways-from)
+			p.commit(n, func(dst []byte) ([]byte, int) {
+				for i := range n {
+					dst = m.appendReading(dst, int(int64(from+i)*1_000_003%int64(*gateways)), p.head.Last)
+				}
+				return dst, 2 * n
+			})
+		}
+	}
+	end := p.head.Last
+	pass := func(name string, command func(dst []byte) []byte) {
+		var entries int
+		p.stage(b, name, func() int {
+			p.commit(1, func(dst []byte) ([]byte, int) { return command(dst), 1 })
+			for ; entries == 0 || p.Sweeping(); entries++ {
+				p.commit(1, func(dst []byte) ([]byte, int) { return dst, 0 })
+			}
+			return p.Stats().Topics
+		})
+		b.ReportMetric(p.spent.Seconds(), name+"-s")
+		b.ReportMetric(float64(entries), name+"-entries")
+	}
+	advance := func(to wire.Commit) func([]byte) []byte {
+		return func(dst []byte) []byte { return appendBilling(dst, wire.PositionAdvance, to, p.head.Last) }
+	}
+	pass("rest", func(dst []byte) []byte { return broker.AppendFull(dst, true) })
+	pass("first", advance(began+1))
+	pass("quarter", advance(began+(end-began)/4))
+	pass("all", advance(end))
+	if p.Floor() < end-(end-began)/100 {
+		b.Fatalf("the floor is %d of %d", p.Floor()-began, end-began)
+	}
+	b.ReportMetric(0, "ns/op")
+}

@@ -276,6 +276,8 @@ func (d *disk) HoldReserve(int, int64) error { return nil }
 
 func (d *disk) Economize(bool) {}
 
+func (d *disk) Expect(int64) {}
+
 func (d *disk) Reserve() int64 { return 0 }
 
 // Reread implements vsr.Disk.

@@ -16,6 +16,10 @@ type Capacity struct {
 	Smallest int     `json:"smallest_replica"` // its index
 	// FewMakeManyTopics says that some credential may be near its share of the topics, and that the fleet is too small to earn it more.
 	FewMakeManyTopics bool `json:"few_make_many_topics,omitempty"`
+	// LargestLimit is the largest limit on the log's size that keeps writes going beside the tables' checkpoints, without an archive.
+	// LimitInForce is Retention.MaxBytes, or less while they leave too little room for that.
+	LargestLimit int64 `json:"largest_size_limit_bytes,omitempty"`
+	LimitInForce int64 `json:"size_limit_in_force_bytes,omitempty"`
 }
 
 // A Table is one of them.
@@ -93,7 +97,7 @@ func (s Status) CapacityWarnings() (warnings []string) {
 		warnings = append(warnings, fmt.Sprintf("checkpoints of the tables take %s, which is over half of the disk budget. "+
 			"Writes will be told to retry later if the fleet grows much further; raise disk_budget", config.Size(s.Log.CheckpointBytes).Rounded()))
 	}
-	return warnings
+	return append(warnings, s.sizeLimitWarnings()...)
 }
 
 func (c *Capacity) metrics() (metrics []telemetry.Metric) {
@@ -108,6 +112,7 @@ func (c *Capacity) metrics() (metrics []telemetry.Metric) {
 		metrics = append(metrics, used, limit)
 	}
 	return append(metrics,
+		telemetry.Gauge("log_largest_limit_bytes", "The largest size limit that the disk budget has room for.", c.LargestLimit),
 		telemetry.Gauge("tables_bytes", "Estimated memory of the tables that grow with the fleet.", c.Bytes),
 		telemetry.Gauge("tables_limit_bytes", "Most memory that they may take on the group's smallest replica.", c.Memory))
 }

@@ -72,6 +72,7 @@ func (s Status) metrics() []telemetry.Metric {
 		gauge("log_budget_bytes", "The disk budget.", s.Log.Budget),
 		gauge("log_capacity_bytes", "The log_bytes at which writes stop, by the budget or by the file system.", s.Log.Capacity),
 		gauge("log_room_bytes", "What is left of that.", s.Log.Capacity-s.Log.Bytes),
+		telemetry.Flag("log_limit_too_large", "The size limit is above that, and no archive takes the rest.", s.limitExceedsDisk(s.Retention)),
 		s.Log.pinMetric(),
 		flag("log_full", "Whether new writes are refused for lack of disk.", s.Log.Full),
 		telemetry.Gauge("log_holders_refused", "Credentials whose writes are refused because they hold much of a nearly full log.", len(s.Log.Holders)),

@@ -70,6 +70,16 @@ func (b *Broker) growthCommand() error {
 // Gauges says how full the tables are, in a few nanoseconds. The count of tags may be an entry behind.
 func (b *Broker) Gauges() capacity.Gauges { return gaugesOf(b, b.tags.RecentLen()) }
 
+// sessionBytes is about what a live session adds to a checkpoint.
+const sessionBytes = 70
+
+// Weight returns a sum that grows by about as much as a checkpoint would, and what freeing the log will add to it.
+func (b *Broker) Weight() (now, coming int64) {
+	gauges := b.Gauges()
+	now, coming = b.topicLog.Weight()
+	return now + gauges.CheckpointBytes() + sessionBytes*int64(b.Admission().Sessions), coming
+}
+
 func gaugesOf(b *Broker, tags int) capacity.Gauges {
 	counts := b.topicLog.Counts()
 	gauges := capacity.Gauges{

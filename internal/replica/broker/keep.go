@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/logread"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -50,6 +51,30 @@ func (b *Broker) giveUp(body []byte) error {
 	}
 	b.topicLog.GiveUp(interests)
 	return nil
+}
+
+const kindFit = wire.KindBroker + 101 // from format 8 on; | of 8 | bytes 8 |
+
+// AppendFit appends the command that says how much of the size limit the disks have room for.
+func AppendFit(dst []byte, f Fit) []byte {
+	return (&wire.Command{Kind: kindFit, Body: wire.AppendU64(wire.AppendU64(nil, uint64(f.Of)), uint64(f.Bytes))}).Append(dst)
+}
+
+// roomCommand runs one of those with which the primary makes room.
+func (b *Broker) roomCommand() error {
+	cmd, c := &b.entry.Command, wire.NewCursor(b.entry.Command.Body)
+	switch {
+	case cmd.Kind == kindStopSparing && c.Len() == 0:
+		b.topicLog.StopSparing()
+		return nil
+	case cmd.Kind == kindStopSparing && b.entry.Format.Has(rule.LargestInterestsGoFirst):
+		return b.giveUp(cmd.Body)
+	case cmd.Kind == kindFit && b.entry.Format.Has(rule.LargestInterestsGoFirst) && c.Len() == 16:
+		b.topicLog.SetFit(Fit{Of: int64(c.U64()), Bytes: int64(c.U64())})
+		return nil
+	}
+	b.stopAtUnknown()
+	return b.err
 }
 
 // CountSpared is topiclog.State.CountSpared.

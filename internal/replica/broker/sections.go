@@ -33,6 +33,7 @@ var sections = []section{
 	sectionOf(topicLogOf, topiclog.ReleaseSection),
 	sectionOf(topicLogOf, topiclog.SparingSection),
 	sectionOf(topicLogOf, topiclog.GivenUpSection),
+	sectionOf(topicLogOf, topiclog.FitSection),
 	sectionOf(datesOf, dates.ErasSection),
 	sectionOf(lineageOf, lineage.SkipsSection),
 	sectionOf(topicLogOf, topiclog.FollowsSection),

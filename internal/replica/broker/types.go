@@ -55,6 +55,7 @@ type (
 	Consumer      = topiclog.Consumer
 	ConsumerPage  = topiclog.ConsumerPage
 	Follower      = topiclog.Follower
+	Fit           = topiclog.Fit
 	Holdings      = topiclog.Holdings
 	Interest      = topiclog.Interest
 	InterestKey   = topiclog.InterestKey

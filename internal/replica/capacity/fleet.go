@@ -72,12 +72,12 @@ func (f Fleet) Needs() Needs {
 	}
 	tables := f.use().Bytes() * 4 / 3 // at which status begins to warn
 	n.ReplicaMemory = max(2, divide(2*tables+reservedBytes, gib)) * gib
-	budgetFor := func(bytes int64) int64 { return bytes * 5 / 4 } // writes are refused from four fifths
-	n.DiskPerHour = budgetFor(divide(rate*3600*logBytesPerWrite, int64(f.Groups)))
+	logPerHour := divide(rate*3600*logBytesPerWrite, int64(f.Groups))
+	n.DiskPerHour = budgetFor(logPerHour, 0)
 	hours := max(1, divide(int64(f.Unread), int64(time.Hour)))
 	if n.DiskHours = min(hours, mostDiskHours); hours > mostDiskHours {
 		n.Store = int64(min(float64(rate)*3600*logBytesPerWrite*float64(hours)*1.03, 1<<62))
 	}
-	n.ReplicaDisk = divide(n.DiskHours*n.DiskPerHour+budgetFor(3*checkpointBytes*int64(f.Gateways)), gib) * gib
+	n.ReplicaDisk = divide(budgetFor(n.DiskHours*logPerHour, checkpointBytes*int64(f.Gateways)), gib) * gib
 	return n
 }

@@ -39,7 +39,10 @@ func archiveCacheBytes() int { return int(capacity.ForArchive(telemetry.UsableMe
 
 func (b backend) describeCapacity(stats *broker.Stats) *admin.Capacity {
 	c := &admin.Capacity{Bytes: stats.Tables.Bytes(), FewMakeManyTopics: stats.FewMakeManyTopics}
-	b.enter(func() { c.Smallest, c.Memory = b.node.SmallestMemory() })
+	b.enter(func() {
+		c.Smallest, c.Memory = b.node.SmallestMemory()
+		c.LimitInForce, c.LargestLimit = b.node.SizeLimits()
+	})
 	for t, g := range stats.Tables {
 		c.Tables = append(c.Tables, admin.Table{Name: capacity.Table(t).String(), Used: g.Used, Limit: g.Limit, Automatic: !g.Fixed, NearlyFull: g.NearlyFull()})
 	}

@@ -143,7 +143,7 @@ func (h host) CheckOthers(ctx context.Context, but int, ready []int) error {
 		if h.enter(func() { checking = h.node.StillChecking(i) }); checking && i != but && !standing.Excused {
 			return fmt.Errorf("replica %d has yet to check its older log", i)
 		}
-		if standing.Trouble == "" {
+		if standing.Trouble == "" || standing.DiskFull { // a full one is level, and votes
 			continue
 		}
 		troubled++

@@ -7,7 +7,7 @@ import (
 )
 
 // leanShare: checkpoints are kept in two files, and not three, once three would
-// take this share of the budget.
+// take this share of the budget, or the folder past four fifths of it.
 const leanShare = 3
 
 // MakeRoom gives up the files that only save time, so far as they would take the folder into the last tenth of its budget
@@ -31,8 +31,15 @@ func (s *Store) MakeRoom(budget, wantFree int64) error {
 		}
 		usage := s.Usage()
 		s.mu.Lock()
-		size := s.current().size
-		s.lean = free < wantFree || s.scratchSize == 0 && usage.Used()+size > budget || (keptCheckpoints+1)*size > budget/leanShare
+		size, withThird := s.nextCheckpoint(), usage.Used()+s.nextCheckpoint()
+		if len(s.checkpoints) == keptCheckpoints {
+			withThird -= s.scratchSize
+		}
+		crowds := withThird > budget-budget/9
+		if size < s.opts.SegmentSize { // the log is freed in larger steps, so one that exists may stay
+			crowds = s.scratchSize == 0 && withThird > budget
+		}
+		s.lean = free < wantFree || crowds || (keptCheckpoints+1)*size > budget/leanShare
 		s.mu.Unlock()
 		if dropped, err := s.dropThirdCheckpoint(); err != nil {
 			return err

@@ -84,6 +84,7 @@ type Store struct {
 	reserve  reserve
 	refusals refusals
 	pending  atomic.Pointer[verdict] // see provisional.go
+	expected atomic.Int64            // see Expect
 	thrifty  atomic.Bool             // see Economize
 
 	// Owned by vsr.LaneLog.

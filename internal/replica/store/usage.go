@@ -7,7 +7,7 @@ func SegmentSizeFor(budget int64) int64 { return min(max(budget/32, 64<<10), Def
 // Usage is the size of the folder's files, in bytes.
 type Usage struct {
 	Log         int64 // entries and their frames
-	Checkpoints int64 // the last two, the file that the next will overwrite, and what that one is known to lack
+	Checkpoints int64 // the last two, the file that the next will overwrite, and what the next two will lack
 	Spare       int64 // files, and ends of files, that hold nothing: the log grows into them first
 }
 
@@ -18,7 +18,7 @@ func (u Usage) Used() int64 { return u.Log + u.Checkpoints }
 func (s *Store) Usage() Usage {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	u := Usage{Log: s.logBytes() + s.retiring, Checkpoints: s.scratchSize + s.checkpointDebt(), Spare: s.spareBytes()}
+	u := Usage{Log: s.logBytes() + s.retiring, Checkpoints: s.scratchSize + s.checkpointDebt(false), Spare: s.spareBytes()}
 	for _, seg := range s.segments {
 		u.Spare += seg.size - seg.used()
 	}
@@ -38,7 +38,7 @@ func (s *Store) Used() int64 { return s.Usage().Used() }
 func (s *Store) Checkpoints() int64 { return s.Usage().Checkpoints }
 
 // Free returns how many more bytes the store could take: those that the file system has free, and
-// those that are allocated for the log and the reserve. It leaves out spare segments, and what the next checkpoint needs.
+// those that are allocated for the log and the reserve. It leaves out spare segments, and what the next checkpoints need.
 func (s *Store) Free() (int64, error) {
 	free, err := s.fs.Free()
 	s.mu.Lock()
@@ -46,16 +46,25 @@ func (s *Store) Free() (int64, error) {
 	for _, seg := range s.segments {
 		free += max(0, seg.allocated-seg.end)
 	}
-	return max(0, free+s.reserve.held()-s.checkpointDebt()), err
+	return max(0, free+s.reserve.held()-s.checkpointDebt(true)), err
 }
 
-// checkpointDebt returns how much more space the next checkpoint needs than the file that it can overwrite has. It needs Store.mu.
-func (s *Store) checkpointDebt() int64 {
-	have := s.scratchSize
+// Expect says about how large the next checkpoints will be. It may be called from any goroutine.
+func (s *Store) Expect(checkpoint int64) { s.expected.Store(checkpoint) }
+
+// nextCheckpoint returns the size to allow for the next. It needs Store.mu.
+func (s *Store) nextCheckpoint() int64 { return max(s.current().size, s.expected.Load()) }
+
+// checkpointDebt returns how much more space the next two checkpoints need than the files that they can overwrite have.
+// Space that is allocated beyond a file's end is not free, but Usage leaves it out. It needs Store.mu.
+func (s *Store) checkpointDebt(allocated bool) int64 {
+	have, size := s.scratchSize, s.nextCheckpoint()
 	if len(s.checkpoints) > 1 {
-		have = max(s.checkpoints[1].size, s.checkpoints[1].allocated)
+		if have = s.checkpoints[1].size; allocated {
+			have = max(have, s.checkpoints[1].allocated)
+		}
 	}
-	return max(0, s.current().size-have)
+	return max(0, size-have) + size - s.current().size
 }
 
 // logBytes and spareBytes need Store.mu.

@@ -103,6 +103,9 @@ type Keeping struct {
 	Unspared, Spared wire.Commit
 	// GivingUp says that the sweep has yet to release all that a command has given up.
 	GivingUp bool
+	// Limit is the size limit that is in force, or 0. Fit may have lowered it.
+	Limit int64
+	Fit   Fit
 
 	log   retention
 	bytes uint64
@@ -118,7 +121,7 @@ func (st *State) Keeping() Keeping {
 	return Keeping{
 		Through: k.through, Swept: st.release.ledger.swept, Parcels: k.parcels, Bytes: k.bytes, Oldest: k.oldest, Releases: k.releases,
 		Unspared: st.release.sparing.from, Spared: st.release.sparing.done, GivingUp: st.release.givenUp.passes > 0,
-		log: st.retention, bytes: st.entry.Bytes, time: st.entry.Time,
+		Limit: st.sizeLimit(), Fit: st.release.fit, log: st.retention, bytes: st.entry.Bytes, time: st.entry.Time,
 	}
 }
 

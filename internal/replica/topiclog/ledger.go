@@ -24,6 +24,7 @@ type ledger struct {
 	forks   flat.Pool[node]
 	root    link
 	updates updates
+	entered int // topics; only for the goroutine that applies
 
 	swept     wire.Commit // the bound of the last whole pass of the sweep
 	cut       wire.Commit // the last record that the age and size limits have released, with all before it
@@ -175,7 +176,7 @@ func (l *ledger) remove(ref flat.Ref) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	leaf := *l.leaves.At(ref)
-	*l.leaves.Edit(ref) = node{}
+	*l.leaves.Edit(ref), l.entered = node{}, l.entered-1
 	if leaf.parent == 0 {
 		l.root = 0
 		return

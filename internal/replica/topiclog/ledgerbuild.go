@@ -39,7 +39,7 @@ func (l *ledger) build(topics *topics) {
 			*n = node{}
 		}
 	}
-	if len(keys) > 0 {
+	if l.entered = len(keys); len(keys) > 0 {
 		l.forks.Extend(flat.Ref(len(keys) - 1))
 		l.root = l.buildPart(keys, -keySymbols, 1, len(keys)+fetchedTopics)
 	}

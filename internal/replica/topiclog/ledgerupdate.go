@@ -104,6 +104,7 @@ func (l *ledger) takeStaged(topics *topics) []leafUpdate {
 	for i := range list {
 		l.lastLoss = max(l.lastLoss, list[i].loss.moment(0))
 	}
+	l.entered += l.updates.entering
 	l.names, l.updates.staged, l.updates.entering = topics.names, list[:0], 0
 	return list
 }

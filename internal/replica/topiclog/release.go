@@ -31,6 +31,7 @@ type release struct {
 	gaps   recordGaps
 	kept   kept
 
+	fit     Fit
 	sparing sparing
 	givenUp givenUp
 	listing listing
@@ -116,7 +117,7 @@ func (st *State) beginPass() {
 		}
 	}
 	raise(&r.cut, []mark{aged}, 1)
-	if most := uint64(limits.MaxBytes); most > 0 && st.RetainedBytes() > most && !st.releaseIsFrozen() {
+	if most := uint64(st.sizeLimit()); most > 0 && st.RetainedBytes() > most && !st.releaseIsFrozen() {
 		raise(&r.cut, marks, min(len(marks), 1+sort.Search(len(marks), func(i int) bool { return st.entry.Bytes-marks[i].bytes <= most })))
 	}
 	if st.beginSparing(aged.commit); r.cut.lastRecord != r.ledger.cut {

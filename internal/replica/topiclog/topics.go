@@ -37,6 +37,8 @@ type topics struct {
 	slots int      // the highest number so far
 	free  flat.Ref // the last to be deleted; its records is the number of the one before
 
+	novel int64 // what the names that this process has added take in a checkpoint
+
 	made    flat.Counts // how many each maker has
 	further int         // topics beyond their maker's FirstTopics
 
@@ -69,6 +71,10 @@ func (t *topics) add(name []byte, v topic) flat.Ref {
 		t.free = flat.Ref(t.pool.At(ref).records)
 	} else {
 		ref = t.addSlot()
+	}
+	if ref > 1 {
+		start, end := flat.Shared(name, t.name(ref-1))
+		t.novel += int64(len(name) - start - end)
 	}
 	v.name = t.names.add(name)
 	*t.pool.Edit(ref) = v
@@ -268,6 +274,18 @@ func (st *State) Append(ref flat.Ref, at wire.Commit) (offset uint64) {
 
 // TopicCount returns how many topics there are.
 func (st *State) TopicCount() int { return st.topics.len() }
+
+// leafBytes is about what entering a topic in the ledger adds to a checkpoint.
+const leafBytes = 5
+
+// Weight returns about what new topics' names and the ledger take in a checkpoint, and what releasing the other topics would add.
+func (st *State) Weight() (now, coming int64) {
+	var entered int
+	if l := st.release.ledger; l != nil {
+		entered = l.entered
+	}
+	return st.topics.novel + leafBytes*int64(entered), leafBytes * int64(max(0, st.topics.len()-entered))
+}
 
 // UnmakeTopic removes a topic that TopicFor has made for the running command, and that has no record.
 func (st *State) UnmakeTopic(ref flat.Ref) { st.topics.remove(ref) }
