@@ -13,6 +13,9 @@ import (
 
 // Package budget decides how the disk is used. This file gives it the facts, and acts on what it says.
 
+// Trimming waits while a checkpoint is written. So a full disk writes one of slowCheckpoint bytes only if trimming needs it.
+const slowCheckpoint = 16 << 20
+
 // diskUse is how the node's disk stands.
 type diskUse struct {
 	budget.Gauge
@@ -45,7 +48,7 @@ func (n *Node) watchDisk() {
 	short := b.Full()
 	if t := n.term; t != nil {
 		n.watchCluster()
-		n.fitSizeLimit()
+		n.fitRetention()
 		n.countTime(now)
 		// Backups' checkpoints are of the same state, and may fill their disks a little sooner.
 		short = short || !t.full && t.refusing || t.full && b.CrowdedByCheckpoints()
@@ -53,7 +56,7 @@ func (n *Node) watchDisk() {
 	b.report = b.Report(short)
 	switch {
 	case !b.WantsCheckpoint(now, n.applied.localFloor(), n.applied.commit, b.report.Shortage):
-	case b.report.Shortage == budget.LogShortage && n.vsr.Lends():
+	case b.report.Shortage == budget.LogShortage && (n.vsr.Lends() || n.applied.checkpointBytes >= slowCheckpoint):
 		n.vsr.Reclaim(n.applied.localFloor())
 	case b.Full() || b.report.Shortage == budget.CheckpointShortage:
 		// A new one frees space by itself: the state shrinks as records are released, and what was allocated for it is given back.
@@ -110,20 +113,35 @@ func (n *Node) SizeLimits() (inForce, largest int64) {
 	return n.applied.keeping.Limit, capacity.LargestSizeLimit(n.config.DiskBudget, n.applied.checkpointBytes)
 }
 
-// fitSizeLimit lowers, on the primary, a size limit that the checkpoints have outgrown. One that would not fit beside
+// fitRetention runs on the primary. It paces the sweep, and lowers a size limit that the checkpoints have outgrown. One that would not fit beside
 // a small state either was not set for this disk, so it drops no more records than it says.
-func (n *Node) fitSizeLimit() {
+func (n *Node) fitRetention() {
 	t, a := n.term, &n.applied
 	var fit broker.Fit
 	_, largest := n.SizeLimits()
 	if limit := a.Limits.MaxBytes; limit > largest && limit <= capacity.MostSizeLimit(n.config.DiskBudget) && a.localFloor() == a.floor {
 		fit = broker.Fit{Of: limit, Bytes: largest}
 	}
+	fit.Pass = n.sweepPace()
 	if fit != t.fit && n.Format().Has(rule.LargestInterestsGoFirst) {
 		t.fit = fit
 		t.sweep.hurryIf(t.refusing)
 		n.enqueue(sender{numbers: 1}, broker.AppendFit(nil, fit))
 	}
+}
+
+// sweepPace returns broker.Fit.Pass. Quick passes cost every write, and gain nothing while unread records hold the log
+// far behind the sweep, unless a size limit is about to drop those.
+func (n *Node) sweepPace() int64 {
+	t, k := n.term, &n.applied.keeping
+	switch held := k.Behind(k.Through) - k.Behind(k.Swept); {
+	case n.applied.gauges[capacity.Topics].Used < n.config.ManyTopics:
+	case held < n.config.DiskBudget/8 || k.Limit > 0 && k.Behind(0) > k.Limit/8*7:
+		return n.budget.Pace(t.fit.Pass, t.refusing)
+	case t.refusing:
+		return n.config.DiskBudget // which only lengthens the steps of empty entries
+	}
+	return 0
 }
 
 // standing returns, at the primary, how the disks that commits need would stand after so many more bytes.

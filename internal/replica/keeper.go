@@ -146,6 +146,10 @@ func (n *Node) keep() {
 	if n.watchSpared(now); t.keeper.busy || now < t.keeper.resume {
 		return
 	}
+	if n.wantsClearing(now) {
+		n.clear()
+		return
+	}
 	k, state, b, limit := &t.keeper, &n.applied.keeping, &n.budget, n.keepingBudget()
 	old := state.Reaching(limit / keepFromShare)
 	if n.applied.archive.Store != "" {

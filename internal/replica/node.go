@@ -93,6 +93,9 @@ type Config struct {
 	Fetch             coldlog.Fetcher
 	ArchiveCacheBytes int
 
+	// From ManyTopics on, the primary paces the sweep by the room on its disk, and clears old log without waiting for it; 200,000.
+	ManyTopics int
+
 	// Postponement says when a checkpoint waits.
 	Postponement Postponement
 
@@ -118,6 +121,7 @@ func (c Config) withDefaults() Config {
 	c.Format = cmp.Or(c.Format, wire.LatestFormat)
 	c.SwitchAfter = cmp.Or(c.SwitchAfter, 5*time.Second)
 	c.EdgeQueueBytes = cmp.Or(c.EdgeQueueBytes, 16<<20)
+	c.ManyTopics = cmp.Or(c.ManyTopics, manyTopics)
 	c.Postponement = c.Postponement.withDefaults()
 	if c.TableMemory == nil {
 		c.TableMemory = func() int64 { return 0 }

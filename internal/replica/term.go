@@ -40,6 +40,7 @@ type term struct {
 	inheriting inheriting
 	forking    forking
 	keeper     keeper
+	clearer    clearer
 	sparer     sparer
 	heldUp     wire.Commit // see makeWayFor
 

@@ -137,6 +137,7 @@ func (m *machine) runNode(disk *store.Store, found vsr.Recovered) {
 		},
 	}
 	config.Index, config.Replicas, config.Lineup, config.Group = m.index, m.size(), m.lineupNumber(), m.group()
+	config.ManyTopics = p.ManyTopics
 	config.Growth, config.TableMemory, config.Postponement = p.Growth, p.memoryOf(m.index), p.Postponement
 	if a := w.cluster.archive; a != nil {
 		config.Fetch, config.ArchiveCacheBytes = m.fetch, a.cache

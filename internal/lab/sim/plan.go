@@ -27,6 +27,7 @@ type plan struct {
 	Preloads    bool // a replica loads its checkpoint while it opens its disk, and not afterwards
 	DiskBudget  int64
 	EntryBytes  int
+	ManyTopics  int
 	BatchBytes  int // if it is 0, each edge draws its own
 
 	Postponement replica.Postponement // see postpone.go

@@ -117,7 +117,8 @@ func (w *World) troubleDisks(seed uint64, with features) {
 func (w *World) play(seed uint64, with features) Result {
 	r := w.rand
 	w.plan.shortenTimes(with, r)
-	w.loseSitesOften() // from the start, so also while the run is being set up
+	w.plan.ManyTopics = int(seed % 2) // so that the primary clears old log, however few they are
+	w.loseSitesOften()                // from the start, so also while the run is being set up
 	if with.split {
 		return w.playSplits(seed, with)
 	}

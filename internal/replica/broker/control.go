@@ -158,7 +158,7 @@ func (b *Broker) control() error {
 		return b.follow(cmd.Body)
 	case cmd.Kind == kindKeep && b.entry.Format.Has(rule.ReleaseByTopic) && c.Len() >= keepHeadSize:
 		return b.topicLog.Keep(c.Commit(), c.Commit(), cmd.Body[keepHeadSize:])
-	case cmd.Kind >= kindStopSparing && cmd.Kind <= kindFit && b.entry.Format.Has(rule.SizeLimitSparesCommands):
+	case cmd.Kind >= kindStopSparing && cmd.Kind <= kindVisit && b.entry.Format.Has(rule.SizeLimitSparesCommands):
 		return b.roomCommand()
 	case (cmd.Kind == kindSkipped || cmd.Kind == kindMargin) && b.entry.Format.Has(rule.CountedClockJumps) && c.Len() == 8:
 		b.setTiming(cmd.Kind, c.U64())

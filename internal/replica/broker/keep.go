@@ -53,11 +53,11 @@ func (b *Broker) giveUp(body []byte) error {
 	return nil
 }
 
-const kindFit = wire.KindBroker + 101 // from format 8 on; | of 8 | bytes 8 |
+const kindFit = wire.KindBroker + 101 // from format 8 on; | of 8 | bytes 8 | pass 8 |
 
-// AppendFit appends the command that says how much of the size limit the disks have room for.
+// AppendFit appends the command that adapts retention to the room on the disks.
 func AppendFit(dst []byte, f Fit) []byte {
-	return (&wire.Command{Kind: kindFit, Body: wire.AppendU64(wire.AppendU64(nil, uint64(f.Of)), uint64(f.Bytes))}).Append(dst)
+	return (&wire.Command{Kind: kindFit, Body: wire.AppendU64(wire.AppendU64(wire.AppendU64(nil, uint64(f.Of)), uint64(f.Bytes)), uint64(f.Pass))}).Append(dst)
 }
 
 // roomCommand runs one of those with which the primary makes room.
@@ -69,9 +69,11 @@ func (b *Broker) roomCommand() error {
 		return nil
 	case cmd.Kind == kindStopSparing && b.entry.Format.Has(rule.LargestInterestsGoFirst):
 		return b.giveUp(cmd.Body)
-	case cmd.Kind == kindFit && b.entry.Format.Has(rule.LargestInterestsGoFirst) && c.Len() == 16:
-		b.topicLog.SetFit(Fit{Of: int64(c.U64()), Bytes: int64(c.U64())})
+	case cmd.Kind == kindFit && b.entry.Format.Has(rule.LargestInterestsGoFirst) && c.Len() == 24:
+		b.topicLog.SetFit(Fit{Of: int64(c.U64()), Bytes: int64(c.U64()), Pass: int64(c.U64())})
 		return nil
+	case cmd.Kind == kindVisit && b.entry.Format.Has(rule.LargestInterestsGoFirst /*VISITS*/):
+		return b.visit(cmd.Body)
 	}
 	b.stopAtUnknown()
 	return b.err

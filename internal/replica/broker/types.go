@@ -56,6 +56,8 @@ type (
 	ConsumerPage  = topiclog.ConsumerPage
 	Follower      = topiclog.Follower
 	Fit           = topiclog.Fit
+	Stretch       = topiclog.Stretch
+	StretchRecord = topiclog.StretchRecord
 	Holdings      = topiclog.Holdings
 	Interest      = topiclog.Interest
 	InterestKey   = topiclog.InterestKey

@@ -12,6 +12,8 @@ import (
 const (
 	// checkEvery is how often the file system is asked for its free space.
 	checkEvery = 100 * time.Millisecond
+	// A full disk takes writes again once it has a fortieth of its budget for them, or mostSlack if that is less.
+	mostSlack = 128 << 20
 	// reclaimEvery bounds how often a full disk asks for a checkpoint.
 	reclaimEvery = 500 * time.Millisecond
 	// The reserve is allocated in so many pieces. A replica whose log is short has leastPieces,
@@ -77,7 +79,7 @@ func (g *Gauge) Read(r Reading) {
 	g.Reading = r
 	g.usedThen, g.usedAsked = min(g.usedThen, r.Used), min(g.usedAsked, r.Used)
 	// Once full it stays so until there is some room, or it would flap.
-	g.full = g.Cramped() || r.Used >= r.Budget-r.Budget/10 || g.full && r.Used >= r.Budget-r.Budget/8
+	g.full = g.Cramped() || r.Used >= r.Budget-r.Budget/10 || g.full && r.Used >= max(r.Budget-r.Budget/8, r.Budget-r.Budget/10-mostSlack)
 }
 
 // A Check is work for the store, which ends with a look at the file system.

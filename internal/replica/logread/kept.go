@@ -185,6 +185,9 @@ type Remains struct {
 // IncludeOthers has LogRemains and ParcelRemains also give the records from before a split that another group serves.
 func (r *Reader) IncludeOthers() { r.withOthers = true }
 
+// IncludeReleased has LogRemains also give the records that have been released, which spares it a search for each.
+func (r *Reader) IncludeReleased() { r.withReleased = true }
+
 func (r *Reader) keptPortion() portion {
 	if r.withOthers {
 		return portion{}
@@ -224,7 +227,7 @@ func (r *Reader) LogRemains(after, until wire.Commit, enough, room, examine int)
 				s.Examined -= e.Size() / len(records)
 				continue
 			}
-			if record.Commit > until || record.Commit <= r.view.Ledger.Released(record.Topic) || !own.has(record) {
+			if record.Commit > until || !r.withReleased && record.Commit <= r.view.Ledger.Released(record.Topic) || !own.has(record) {
 				continue
 			}
 			if len(s.Records) >= enough || len(s.Records)+record.StampedSize() > room {

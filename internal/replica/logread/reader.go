@@ -19,10 +19,11 @@ const (
 
 // A Reader keeps nothing between calls but buffers. Use one for each goroutine.
 type Reader struct {
-	index      Index
-	viewport   viewport
-	share      sharePass
-	withOthers bool // see IncludeOthers
+	index        Index
+	viewport     viewport
+	share        sharePass
+	withOthers   bool // see IncludeOthers
+	withReleased bool // see IncludeReleased
 
 	view     View
 	unpacked unpacked
@@ -107,7 +108,7 @@ func (r *Reader) Serve(queries ...*Query) (err error) {
 
 func (r *Reader) reset() {
 	r.viewport.reset()
-	*r = Reader{index: r.index, viewport: r.viewport, share: r.share, withOthers: r.withOthers}
+	*r = Reader{index: r.index, viewport: r.viewport, share: r.share, withOthers: r.withOthers, withReleased: r.withReleased}
 }
 
 // plan prepares to match topics against the open queries.

@@ -13,14 +13,26 @@ func (t *topics) prefetch(guesses []flat.Ref, hashes []uint64) []flat.Ref {
 	for _, hash := range hashes {
 		guesses = append(guesses, t.index.Guess(hash))
 	}
-	added := guesses[len(guesses)-len(hashes):]
-	t.fetch(added)
-	for _, ref := range added {
+	t.fetchNamed(guesses[len(guesses)-len(hashes):])
+	return guesses
+}
+
+func (t *topics) fetchNamed(refs []flat.Ref) {
+	t.fetch(refs)
+	for _, ref := range refs {
 		if ref != 0 {
 			flat.FetchBytes(t.name(ref))
 		}
 	}
-	return guesses
+}
+
+func (l *ledger) fetchLeaves(refs []flat.Ref) {
+	l.await()
+	for _, ref := range refs {
+		if ref <= l.leaves.Last() {
+			flat.Fetch(l.leaves.At(ref))
+		}
+	}
 }
 
 func (t *topics) fetch(refs []flat.Ref) {

@@ -178,6 +178,12 @@ func (st *State) releaseTopic(ref flat.Ref, now wire.Commit) (unread wire.Commit
 	return unread
 }
 
+// releasable returns about how far a visit would release a topic.
+func (st *State) releasable(ref flat.Ref) wire.Commit {
+	name := st.topics.name(ref)
+	return max(min(st.readThrough(name), st.release.bound.commit), st.cutOf(name, st.topics.pool.At(ref).first))
+}
+
 // readThrough returns the commit number through which everyone that a topic is meant
 // for has read it, or an operator has discarded it.
 func (st *State) readThrough(topic []byte) wire.Commit {

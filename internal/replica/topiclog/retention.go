@@ -70,6 +70,8 @@ const (
 	// A topic's first release enters it in the ledger, which costs as much as a write. A fleet that was installed at once is due for that
 	// at once. So from format 6 on one is entered for each bytesPerNewLeaf of log, until the log is twice as long as Limits.KeepBytes.
 	bytesPerNewLeaf = 384
+	// From format 8 on a Fit can ask for more. While space is short, a pass then takes hurriedEntries empty ones, of up to sweepMost topics.
+	hurriedEntries = 64
 )
 
 // Retain ends an entry: it leaves a mark if one is due and raises the floor.
@@ -94,12 +96,26 @@ func (st *State) Retain(size int, empty bool) {
 		if st.entry.Format.Has(rule.GradualLedgerEntry) && !empty && !st.host.DiskFull() && st.RetainedBytes() < 2*uint64(st.limits.Current().KeepBytes) {
 			mostNew = share(sweepAtEase) + size/bytesPerNewLeaf
 		}
-		st.releaseTopics(n, mostNew)
+		paced := st.pacedStep(size, empty)
+		st.releaseTopics(max(n, paced), max(mostNew, paced))
+		st.visitAsked()
 		return
 	}
 	st.sweepTopics(share(sweepEvery))
 	for len(r.marks) > 0 && (st.overLimit(&r.marks[0]) || st.isReadThrough(&r.marks[0])) {
 		r.floor, r.marks = r.marks[0], r.marks[1:]
+	}
+}
+
+// pacedStep returns how many topics the sweep must visit with an entry, to keep up with a disk that is filling.
+func (st *State) pacedStep(size int, empty bool) int {
+	switch pass := st.release.fit.Pass; {
+	case pass <= 0:
+		return 0
+	case empty && (st.host.DiskFull() || st.limits.Current().KeepBytes == 0):
+		return min(st.topics.slots/hurriedEntries, sweepMost)
+	default:
+		return int(min(int64(st.topics.slots)*int64(size)/pass, 2*sweepMost))
 	}
 }
 

@@ -74,6 +74,7 @@ type State struct {
 	release   release
 	discards  logread.Discards
 	deletions []deletion
+	asked     [][]flat.Ref // see VisitSoon; empty between entries
 }
 
 // New returns an empty State. It reads the limits and the lineage, and tells the lineage of deleted names.

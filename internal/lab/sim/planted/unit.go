@@ -24,6 +24,10 @@ var unitBugs = map[bug][]string{
 		"replica", "TestTheLargestInterestsAreGivenUp"),
 	{"size limit: a checkpoint forgets which interests are given up", "internal/replica/topiclog/givenup.go", "st.release.givenUp = g", "_ = g"}: unitTest(
 		"replica/broker", "TestAFilterThatIsGivenUp"),
+	{"size limit: one that is beyond the disk is lowered too", "internal/replica/disk.go", " && limit <= capacity.MostSizeLimit(n.config.DiskBudget)", ""}: unitTest(
+		"replica", "TestASizeLimitOfThreeQuarters"),
+	{"clearing: a topic's oldest record is taken for released", "internal/replica/topiclog/asked.go", "t.first <= r.Commit", "t.first < r.Commit"}: unitTest(
+		"replica", "TestAFullDiskIsFreedWithoutAPass"),
 	{"size limit: a pause counts towards giving up", "internal/replica/sparer.go", "min(now-s.looked, keepPause)", "now - s.looked"}: unitTest(
 		"replica", "TestAPauseIsNotTaken"),
 	{"size limit: giving up does not stop once the rest fits", "internal/replica/topiclog/holdings.go", "int64(left) <= room || ", ""}: unitTest(
