@@ -1,14 +1,12 @@
 package test
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/ops/config"
@@ -40,15 +38,5 @@ func TestAReplicaIsRebuiltWhileABackupIsFullerThanThePrimary(t *testing.T) {
 	c.must(err, file.Save(), roomy.Stop(), roomy.Start())
 	c.eventually("the roomy replica leads", func() error { _, err := c.tryCommand("handover", "--to", "0"); return err })
 	c.must(c.EnrolSpares(c.ctx(), 1, time.Second), c.Replicas[2].Kill())
-	var shown error
-	c.eventually("the spare has taken over, or is refused", func() error {
-		said, _ := c.tryCommand("status")
-		if refused := mentions(said, []string{"replica 1 must be in step first", "no room"}); refused == nil {
-			shown = errors.New("it waits for replica 1, which is level and has no room")
-		} else if len(c.FollowSeats()) == 0 {
-			return refused
-		}
-		return nil
-	})
-	knownbug.Allow(t, shown)
+	c.awaitSeats(1)
 }

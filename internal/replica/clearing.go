@@ -43,7 +43,7 @@ func (n *Node) wantsClearing(now time.Duration) bool {
 		return false
 	}
 	s := n.budget.Space(0)
-	return (t.refusing || s.Room < s.Capacity/16) && !n.spentForCopies() && n.Format().Has(rule.LargestInterestsGoFirst /*VISITS*/)
+	return (t.refusing || s.Room < s.Capacity/16) && !n.spentForCopies() && n.Format().Has(rule.LargestInterestsGoFirst)
 }
 
 // A clearing is one step.

@@ -72,7 +72,7 @@ func (b *Broker) roomCommand() error {
 	case cmd.Kind == kindFit && b.entry.Format.Has(rule.LargestInterestsGoFirst) && c.Len() == 24:
 		b.topicLog.SetFit(Fit{Of: int64(c.U64()), Bytes: int64(c.U64()), Pass: int64(c.U64())})
 		return nil
-	case cmd.Kind == kindVisit && b.entry.Format.Has(rule.LargestInterestsGoFirst /*VISITS*/):
+	case cmd.Kind == kindVisit && b.entry.Format.Has(rule.LargestInterestsGoFirst):
 		return b.visit(cmd.Body)
 	}
 	b.stopAtUnknown()
