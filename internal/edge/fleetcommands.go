@@ -34,7 +34,7 @@ func (r *Request) parseFleet(id *Identity) error {
 		return err
 	}
 	r.summary = summary{kind: wire.KindFleet, id: m.Token, bulk: m.Op == wire.FleetSend}
-	r.recipients, r.listed = m.Part.Count, uint16(min(m.Part.Total, wire.MaxPartRecipients+1))
+	r.recipients, r.few = m.Part.Count, m.Part.Total <= fewRecipients
 	r.fleet = &fleetRequest{topics: string(m.Part.Topic.Before), flow: reads.FlowOf([]byte(id.Name), m.Headers)}
 	switch {
 	case m.Op == wire.FleetSend && id.Role != Gateway:

@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -24,11 +23,11 @@ const (
 	leastShare = 0.25
 	// The inflow's worth of inflowBurst may pass at once.
 	inflowBurst = 5 * TickInterval
-	// A command for at most fewRecipients need not wait, unless such commands have overdrawn the credit by a part, or a second.
+	// A command for at most fewRecipients need not wait, unless such commands have overdrawn the credit by mostAhead, or a second.
 	fewRecipients = 64
 	// A part that has waited for longestHold is answered retry_later, which shows its sender that the edge lives.
 	longestHold = time.Second
-	// So is one beyond maxHeldBytes.
+	// So are the last of the sender that holds the most, beyond maxHeldBytes.
 	maxHeldBytes = 8 << 20
 )
 
@@ -42,30 +41,19 @@ type partGate struct {
 	credit              float64       // recipients
 	tickedAt, waryUntil time.Duration
 
-	held      []part // those of the shortest lists first, and otherwise the oldest
-	heldBytes int
-}
-
-type part struct {
-	*command
-	flow uint64 // as in reads.Backlog
+	held partTurns
 }
 
 // SetBacklog takes the read side's, in each TickInterval.
 func (c *Core) SetBacklog(now time.Duration, backlog reads.Backlog) {
 	g := &c.commands.parts
 	g.earn(now, backlog)
-	g.held = slices.DeleteFunc(g.held, func(p part) bool {
-		cmd := p.command
+	c.passParts(now)
+	g.held.sweep(now, func(cmd *command) bool {
 		switch {
 		case cmd.abandoned():
-			g.heldBytes -= cmd.size
 			c.commands.finish(cmd)
-		case g.admits(p):
-			g.heldBytes -= cmd.size
-			c.sequencer.take(now, cmd)
 		case now-cmd.arrived >= longestHold:
-			g.heldBytes -= cmd.size
 			c.putOffPart(cmd)
 		default:
 			return false
@@ -80,7 +68,7 @@ func (g *partGate) earn(now time.Duration, backlog reads.Backlog) {
 		g.waryUntil = now + reads.LongBacklog
 	}
 	switch {
-	case len(g.held) == 0 || room <= 0.5 || g.credit > 1:
+	case g.held.bytes == 0 || room <= 0.5 || g.credit > 1:
 		g.inflow *= inflowDecay
 	case now < g.waryUntil:
 		g.inflow *= waryGrowth
@@ -93,30 +81,42 @@ func (g *partGate) earn(now time.Duration, backlog reads.Backlog) {
 	g.backlog, g.tickedAt = backlog, now
 }
 
-// admits charges for a part, if it may pass.
-func (g *partGate) admits(cmd part) bool {
-	if g.backlog.Rate == 0 {
-		return true
+// passParts passes on those whose turn it is, while there is credit.
+func (c *Core) passParts(now time.Duration) {
+	g := &c.commands.parts
+	for g.held.bytes > 0 && g.credit > 1 {
+		switch cmd := g.held.next(g.mayGo); {
+		case cmd == nil:
+			return
+		case cmd.abandoned():
+			c.commands.finish(cmd)
+		default:
+			g.credit -= float64(cmd.recipients)
+			c.sequencer.take(now, cmd)
+		}
 	}
-	admitted := g.credit > 1 && g.backlog.Wait(cmd.flow) < reads.LongBacklog/2 ||
-		cmd.listed <= fewRecipients && g.credit > -min(2*wire.MaxPartRecipients, g.backlog.Rate)
-	if admitted {
-		g.credit -= float64(cmd.recipients)
-	}
-	return admitted
+}
+
+func (g *partGate) mayGo(flow uint64) bool {
+	return g.backlog.Wait(flow) < reads.LongBacklog/2
 }
 
 // takePart passes a part on, now or later, or puts it off.
 func (c *Core) takePart(now time.Duration, cmd *command, flow uint64) {
-	switch g := &c.commands.parts; {
-	case (len(g.held) == 0 || cmd.listed < g.held[0].listed) && g.admits(part{cmd, flow}):
+	g := &c.commands.parts
+	if g.backlog.Rate == 0 {
 		c.sequencer.take(now, cmd)
-	case g.heldBytes+cmd.size > maxHeldBytes:
-		c.putOffPart(cmd)
-	default:
-		cmd.body, cmd.arrived = slices.Clone(cmd.body), now
-		at, _ := slices.BinarySearchFunc(g.held, cmd.listed+1, func(held part, listed uint16) int { return cmp.Compare(held.listed, listed) })
-		g.held, g.heldBytes = slices.Insert(g.held, at, part{cmd, flow}), g.heldBytes+cmd.size
+		return
+	}
+	if cmd.few && g.credit > -min(mostAhead, g.backlog.Rate) && g.held.overtake(cmd) {
+		g.credit -= float64(cmd.recipients)
+		c.sequencer.take(now, cmd)
+		return
+	}
+	cmd.body, cmd.arrived = slices.Clone(cmd.body), now
+	g.held.add(cmd, flow)
+	for c.passParts(now); g.held.bytes > maxHeldBytes; {
+		c.putOffPart(g.held.takeLargest())
 	}
 }
 
@@ -130,10 +130,10 @@ func (c *Core) putOffPart(cmd *command) {
 // releaseParts passes on all that wait.
 func (c *Core) releaseParts(now time.Duration) {
 	g := &c.commands.parts
-	for _, p := range g.held {
-		c.sequencer.take(now, p.command)
-	}
-	g.held, g.heldBytes = nil, 0
+	g.held.sweep(now, func(cmd *command) bool {
+		c.sequencer.take(now, cmd)
+		return true
+	})
 }
 
 // putsOff reports whether a request has separate writes of a sender that must wait.

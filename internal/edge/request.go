@@ -17,8 +17,9 @@ type summary struct {
 	first   wire.RequestNum
 	id      uint64 // of a position or ping
 	denied  uint16
-	// A part of a fleet command has so many recipients. listed counts the whole command's, up to one more than a part may have.
-	recipients, listed uint16
+	// A part of a fleet command has so many recipients. few says that the whole command has at most fewRecipients.
+	recipients uint16
+	few        bool
 
 	writes  uint8
 	groups  uint8 // that the sender of a position knows of, if it reads them all

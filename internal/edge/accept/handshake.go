@@ -44,6 +44,7 @@ var (
 type handshake struct {
 	acceptor     *Acceptor
 	socket       *Socket
+	began        time.Time
 	computing    bool
 	labelled     bool // its hello is, so its client awaits a greeting, and backs off if it is turned away
 	stage        int
@@ -91,6 +92,22 @@ func (h *handshake) begin(device string) error {
 	return nil
 }
 
+// A hello follows its connection at once. So if the answer takes slowAnswer from there, it has waited for a processor or at the gate.
+const slowAnswer = 50 * time.Millisecond
+
+func (a *Acceptor) noteAnswered(took time.Duration) {
+	if took < slowAnswer {
+		a.prompt.Add(1)
+	} else {
+		a.slow.Add(1)
+	}
+}
+
+// TakeAnswered returns how many hellos have been answered since the last call, promptly and after a wait.
+func (a *Acceptor) TakeAnswered() (prompt, slow int) {
+	return int(a.prompt.Swap(0)), int(a.slow.Swap(0))
+}
+
 // claim waits for a processor.
 func (h *handshake) claim() {
 	h.acceptor.processors <- struct{}{}
@@ -105,7 +122,9 @@ func (h *handshake) yield() {
 }
 
 func (h *handshake) Write(p []byte) (int, error) {
-	h.yield()
+	if h.yield(); h.stage == awaitingHello {
+		h.acceptor.noteAnswered(time.Since(h.began))
+	}
 	h.stage = awaitingFinished
 	// The only write that is encrypted from its start and is no alert is the session ticket.
 	const alert, encrypted, alertSize = 21, 23, 24

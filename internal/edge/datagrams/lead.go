@@ -1,16 +1,13 @@
 package datagrams
 
 import (
+	"corvale.example/harrowgate/internal/edge/reads"
 	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-var (
-	// wakeUpCredit pays for the wake-ups that follow a record until its gateway registers again.
-	wakeUpCredit = (seal.MaxReplies - 2) * (seal.ReplyOverhead + len(new(wire.News).Append(nil)))
-	// besideRecord is the most that a reply needs beside a record as the feed has it.
-	besideRecord = seal.ReplyOverhead + wire.DeliveryHeadSize + wire.JudgementSize + wire.DeliveryTailSize
-)
+// wakeUpCredit pays for the wake-ups that follow a record until its gateway registers again.
+var wakeUpCredit = (seal.MaxReplies - 2) * (seal.ReplyOverhead + len(new(wire.News).Append(nil)))
 
 // A bringer is the caller of a wire.Await.
 type bringer struct {
@@ -20,7 +17,7 @@ type bringer struct {
 
 // MayBring implements reads.Bringer. A gateway that has closed its line is offline, and the log must not be told that it may have had a command.
 func (b bringer) MayBring(bytes int) bool {
-	return b.fits(besideRecord+bytes) && (b.way.route.Line == nil || !b.way.route.Line.Ended())
+	return b.fits(reads.BesideRecord+bytes) && (b.way.route.Line == nil || !b.way.route.Line.Ended())
 }
 
 // Bring implements reads.Bringer.

@@ -31,6 +31,8 @@ type Relay struct {
 	clock steady.Clock // counts suspends, as expiries do
 	core  *reads.Core
 	links map[reads.Link]*link
+
+	handshakes func() (prompt, slow int) // or nil
 }
 
 // NewRelay returns a relay that lasts until ctx ends. The caller calls Run.
@@ -70,6 +72,9 @@ func (r *Relay) Run(ctx context.Context) {
 			cluster := r.hub.Core.Cluster(now)
 			r.hub.Unlock()
 			r.core.Tick(r.lock(), cluster)
+			if r.handshakes != nil {
+				r.core.Handshakes(r.handshakes())
+			}
 			backlog = r.core.Backlog()
 			if s := r.core.Stats(); s.Readers+s.Unwoken > 0 {
 				r.hub.Stir()
@@ -83,6 +88,13 @@ func (r *Relay) Run(ctx context.Context) {
 func (r *Relay) lock() time.Duration {
 	r.mu.Lock()
 	return r.clock.Now()
+}
+
+// WatchHandshakes names the source of reads.Core.Handshakes.
+func (r *Relay) WatchHandshakes(take func() (prompt, slow int)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.handshakes = take
 }
 
 // With calls f with the core locked.

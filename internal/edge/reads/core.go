@@ -116,6 +116,9 @@ type Core struct {
 	stems     stems
 	listeners listeners
 	wakeQueue wakeQueue
+	dialQueue wakeQueue // see dialrate.go
+	dialRate  dialRate
+	dialsNext bool // see sendWakeUps
 	wakeRate  wakeRate
 
 	timers   timers    // every reader
@@ -133,6 +136,7 @@ type Core struct {
 func New(config Config, host Host) *Core {
 	config.FeedBytes, config.AnswerBytes = cmp.Or(config.FeedBytes, 32<<20), cmp.Or(config.AnswerBytes, usualAnswer)
 	c := &Core{config: config, host: host, wakeRate: newWakeRate(cmp.Or(config.WakeRate, math.Inf(1)))}
+	c.dialRate = dialRate{perSecond: firstDialRate, credit: dialBurst}
 	c.replicas.shunned, c.replicas.mutes = make([]time.Duration, wire.MaxReplicas), make([]mute, wire.MaxReplicas)
 	c.replicas.turn = int(config.Seed % uint64(config.Replicas))
 	c.scans = scans{
@@ -321,6 +325,7 @@ func (c *Core) Tick(now time.Duration, cluster Cluster) {
 	c.tendListeners(cluster.Revoked)
 	c.releaseStandbys()
 	c.wakeRate.review(now)
+	c.dialRate.review(now)
 	c.proof.wanted = c.proof.wanted || c.wakeQueue.count > 0 // the rate goes by its trips
 	c.watchFeed()
 	c.watchScans()
@@ -363,7 +368,7 @@ func (c *Core) Stats() Stats {
 	s := c.stats
 	s.Readers, s.Watched, s.HeldBytes, s.Barriers = len(c.timers), c.feed.watching(), c.held+c.slow.bytes, c.proof.asked
 	s.Leads = c.listeners.leads
-	s.Listeners, s.Unwoken = c.listeners.count(), c.wakeQueue.count+len(c.listeners.held)
+	s.Listeners, s.Unwoken = c.listeners.count(), c.wakeQueue.count+c.dialQueue.count+len(c.listeners.held)
 	if s.Woken > 0 { // the figures of all groups are added up
 		s.WakeRate = int(c.wakeRate.perSecond)
 	}

@@ -108,12 +108,12 @@ type heldWakeUp struct {
 // releaseStandbys queues the wake-ups whose leads have had their start, and that no wire.Have has called off.
 func (c *Core) releaseStandbys() {
 	start, held := shortStart, &c.listeners.held
-	if c.wakeRate.limitedWithin(c.now, longStart) {
+	if c.wakeRate.limitedWithin(c.now, longStart) || c.dialRate.limitedWithin(c.now, longStart) {
 		start = longStart
 	}
 	for len(*held) > 0 && c.now-(*held)[0].since >= start {
 		if h := held.pop(); h.listener.owed {
-			c.wakeQueue.add(h.flow, h.listener, false)
+			c.queueFor(h.listener.dials).add(h.flow, h.listener, &h.listener.round)
 		}
 	}
 }

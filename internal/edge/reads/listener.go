@@ -64,12 +64,14 @@ type registered struct {
 	repeatAt        time.Duration // when its wake-up is next repeated, or 0
 	timer           int32         // its place in listeners.timers
 	id, sent        uint32
+	round           round // see wakeQueue.add
 	copies          uint8 // of the news, so far
 	wakeUps         uint8 // that it has outlasted
 	reliable, quiet bool
 	standby         bool
 	rival           bool // see rivals.go
-	owed            bool // its news waits in Core.wakeQueue or listeners.held
+	owed            bool // its news waits in listeners.held, or else in Core.wakeQueue or Core.dialQueue
+	dials           bool // it must connect for the first record that it is owed
 }
 
 type listeners struct {
@@ -156,6 +158,9 @@ func (c *Core) wakeListeners(s *stem, prefix []byte, r *wire.Record) {
 			if l.owed && place >= maxOwnListeners {
 				c.listeners.stopWaiting(l) // or else each record of a prefix that a fleet shares would visit all of that
 			}
+			if !l.owed {
+				l.round, l.dials = 0, needsConnection(r)
+			}
 			if l.lead != nil && !l.owed {
 				l.lead.bytes, l.lead.expiry, l.lead.fleet = r.StampedSize(), r.Expiry, r.IsFleetCommand()
 			}
@@ -167,8 +172,8 @@ func (c *Core) wakeListeners(s *stem, prefix []byte, r *wire.Record) {
 
 func (c *Core) oweWakeUp(l *registered, news wire.News, flow uint64) {
 	if !l.standby {
-		c.wakeQueue.add(flow, l, l.owed)
-	} else if !l.owed {
+		c.queueFor(l.dials).add(flow, l, &l.round)
+	} else {
 		c.listeners.held.push(heldWakeUp{l, flow, c.now})
 	}
 	l.news, l.owed = news, true

@@ -45,7 +45,8 @@ type reader struct {
 	scanning
 
 	due                    time.Duration
-	timer                  int // its place in Core.timers
+	round                  round // see wakeQueue.add
+	timer                  int   // its place in Core.timers
 	blocked, queued, ended bool
 	owed                   bool // it waits in Core.wakeQueue, until its deadline at most
 	lagging                bool // it is in Core.laggards

@@ -139,8 +139,10 @@ func (c *Core) wakeInTurn(s *subscription) {
 		if newest.Commit == 0 && len(s.records) > 0 {
 			_, _ = newest.NextStamped(s.records[len(s.records)-1].bytes) // the feed has checked it
 		}
-		c.wakeQueue.add(flowOf(&newest), r, r.owed)
-		r.owed = true
+		if !r.owed {
+			r.owed, r.round = true, 0
+		}
+		c.wakeQueue.add(flowOf(&newest), r, &r.round)
 	}
 }
 

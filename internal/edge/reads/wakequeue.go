@@ -65,31 +65,38 @@ type wakeQueue struct {
 	flows      map[uint64]*wakeFlow
 	fresh, old fifo[*wakeFlow]
 	count      int
+	round      round   // the latest in which a flow has had a turn
 	needless   float64 // see shareOver
 }
 
 type wakeFlow struct {
 	key     uint64
+	round   round // of its last turn
 	waiting fifo[sleeping]
 }
 
-// add queues a wake-up. One that is queued already is added again only to a flow in which it would be first.
-func (q *wakeQueue) add(key uint64, s sleeping, queued bool) {
+// In a round each flow has one turn. They are numbered from 1, and begin again whenever the queue is empty.
+type round uint32
+
+// add queues a wake-up, and sets due to the round in which it leaves. If due is not 0 it is queued already, and
+// is added again only to a flow in which it leaves twice as soon. So it is in at most a few flows.
+func (q *wakeQueue) add(key uint64, s sleeping, due *round) {
 	f := q.flows[key]
 	if f == nil && len(q.flows) >= maxFlows {
 		key, f = noFlow, q.flows[noFlow]
 	}
 	switch {
 	case f == nil:
-		if f = (&wakeFlow{key: key}); q.flows == nil {
+		if f = (&wakeFlow{key: key, round: q.round}); q.flows == nil {
 			q.flows = map[uint64]*wakeFlow{}
 		}
 		q.flows[key] = f
 		q.fresh.push(f)
-	case queued && len(f.waiting) > 0:
+	case *due != 0 && len(f.waiting) > 0 && 2*len(f.waiting) >= int(int32(*due-q.round)):
 		return
 	}
 	f.waiting.push(s)
+	*due = max(1, f.round+round(len(f.waiting)))
 	q.count++
 }
 
@@ -107,6 +114,9 @@ func (q *wakeQueue) next() sleeping {
 			continue
 		}
 		s := f.waiting.pop()
+		if f.round++; int32(f.round-q.round) > 0 {
+			q.round = f.round
+		}
 		if q.old.push(f); q.count == 1 {
 			*q = wakeQueue{}
 		} else {
@@ -116,18 +126,38 @@ func (q *wakeQueue) next() sleeping {
 	}
 }
 
-// sendWakeUps sends as many as the rate allows.
+// sendWakeUps sends as many as the rates allow, from the two queues in turn.
 func (c *Core) sendWakeUps() {
-	for q := &c.wakeQueue; q.count > 0 && c.wakeRate.allows(c.now); {
-		needless := 1.0
-		if q.next().wakeIfOwed(c) {
-			c.wakeRate.credit, needless = c.wakeRate.credit-1, 0
-		}
-		q.needless += (needless - q.needless) / shareOver
+	for sent := true; sent; {
+		c.dialsNext = !c.dialsNext
+		sent = c.sendWakeUp(c.dialsNext) || c.sendWakeUp(!c.dialsNext)
 	}
+	c.dialsNext = !c.dialsNext // neither had its turn
 }
 
-// Backlog describes the wake-ups that wait. The host gives it to the edge's own core after each Tick.
+// sendWakeUp reports whether a queue could have a turn.
+func (c *Core) sendWakeUp(dials bool) bool {
+	q := c.queueFor(dials)
+	if q.count == 0 || dials && !c.dialRate.allows(c.now) || !c.wakeRate.allows(c.now) {
+		return false
+	}
+	needless := 1.0
+	if q.next().wakeIfOwed(c) {
+		c.wakeRate.credit, needless = c.wakeRate.credit-1, 0
+		c.dialRate.credit -= float64(wire.Flag(dials, 1))
+	}
+	q.needless += (needless - q.needless) / shareOver
+	return true
+}
+
+func (c *Core) queueFor(dials bool) *wakeQueue {
+	if dials {
+		return &c.dialQueue
+	}
+	return &c.wakeQueue
+}
+
+// Backlog describes the wake-ups that wait, but for those in dialQueue, which delay no others. The host gives it to the edge's own core after each Tick.
 func (c *Core) Backlog() Backlog {
 	b := Backlog{Rate: c.wakeRate.perSecond / (1 - min(c.wakeQueue.needless, mostNeedless))}
 	b.Takes = time.Duration(float64(c.wakeQueue.count) / b.Rate * float64(time.Second))

@@ -52,6 +52,66 @@ func TestAnUrgentCommandDoesNotWaitBehindABroadcastOfManySenders(t *testing.T) {
 	}
 }
 
+func TestAnUrgentCommandForSeveralRecipientsOfABroadcastOvertakesIt(t *testing.T) {
+	const urgent = 40
+	for _, standby := range []bool{false, true} {
+		w := newWorld(t)
+		w.core.wakeRate = newWakeRate(firstWakeRate)
+		fleet := make([]*sleeper, 30_000)
+		for i := range fleet {
+			fleet[i] = new(sleeper)
+			w.core.Listen(w.now, &Registration{Reader: uint64(i), After: w.head(), Lasts: time.Hour, Prefix: fmt.Sprintf("commands/%d/", i), Stem: "commands/", Standby: standby}, fleet[i])
+		}
+		w.pass(time.Second)
+		for i := range fleet {
+			w.writeAs("room", i)
+		}
+		w.pass(5 * tick)
+		for i := range urgent {
+			w.writeAs("urgent", len(fleet)-urgent+i)
+		}
+		w.pass(10*tick + time.Duration(wire.Flag(standby, 1))*longStart)
+		if n := woken(fleet[len(fleet)-urgent:]); n < urgent || woken(fleet) > len(fleet)*3/4 {
+			t.Errorf("standby %t: %d of its %d recipients are woken, and %d of the broadcast's", standby, n, urgent, woken(fleet))
+		}
+	}
+}
+
+func TestListenersThatMustConnectAreWokenOnlyAsFastAsHandshakesAreAnswered(t *testing.T) {
+	const capacity = 600 * float64(tick) / float64(time.Second)
+	w := newWorld(t)
+	fleet := w.fleet(8001)
+	large, small := fleet[:6000], fleet[6000:]
+	for i := range large {
+		w.write(fmt.Sprintf("commands/%d/firmware", i), 1500)
+	}
+	var dialled [20]int // a dial comes so many ticks after its wake-up
+	waiting, longest := 0.0, 0.0
+	for i, before := 0, 0; woken(large) < len(large); i++ {
+		switch i {
+		case 200: // a further record is no reason to wake them sooner, and other gateways do not wait for them
+			for i := range fleet {
+				w.writeAs("room", i)
+			}
+		case 250:
+			if woken(small) < len(small) {
+				t.Errorf("only %d are woken for small records", woken(small))
+			}
+		case 1500:
+			t.Fatalf("only %d are woken in 15 s", woken(large))
+		}
+		w.pass(tick)
+		at := &dialled[i%len(dialled)]
+		waiting, *at, before = waiting+float64(*at), woken(large)-before, woken(large)
+		answered, slow := int(min(waiting, capacity)), int(wire.Flag(waiting > 5*capacity, 1))
+		w.core.Handshakes(answered*(1-slow), answered*slow)
+		waiting, longest = waiting-float64(answered), max(longest, waiting)
+	}
+	if wait := time.Duration(longest/capacity) * tick; wait > 300*time.Millisecond {
+		t.Errorf("a handshake has waited for %v", wait)
+	}
+}
+
 func TestTwoFleetCommandsOfOneSenderTakeTurns(t *testing.T) {
 	w := newWorld(t)
 	fleet := w.fleet(5001)
