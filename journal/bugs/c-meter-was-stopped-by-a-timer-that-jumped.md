@@ -5,4 +5,6 @@
 - **Cause:** Each new certificate was due at once by the wrong date, and the renewal took each connection before a ticket could bring the right one. That also made a write wait 10 s for a frozen signer.
 - **Fix:** The renewal takes the date from its answer, and gives its connection up for an errand's first try, once in each attempt. After refusing an edge, the meter pings with its last ticket, whose sealed reply has the date.
 - **Test:** `a_timer_that_jumps_ahead_stops_nothing`, `a_timer_that_jumps_past_the_edges_certificates_is_put_right_by_the_ticket`, `a_write_by_tls_does_not_wait_for_the_signer`.
-- **Cost:** None. **Still open:** the second case without UDP, or once that ticket has ended. The signed date would end it, but the platform has no call that checks a signature.
+- **Without UDP or a ticket** the second case remained. The signed date would end it, but the platform has no call that checks a signature. So a date that rests on one step of the timer of over 50 days no longer judges edges, as one beyond the device's own certificate never did. The test is `a_timer_that_jumps_past_the_edges_certificates_stops_no_device_without_udp`.
+- **Tried:** Keeping the date from before the step. A device that had really slept past its certificate's end would then never have found a renewal due (by reading). **Rejected:** Giving up the date once every edge is refused, since somebody on the path can bring that about.
+- **Cost:** After a true sleep of over 50 days, the first dial accepts an edge whose certificate has ended since the device's own began. A smaller jump past an edge's end still needs UDP, or that edge's renewal.

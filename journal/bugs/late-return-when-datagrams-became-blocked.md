@@ -12,3 +12,6 @@
 
 **Cost.** A few more small packets for each gateway in an outage, and at its end at most one more accepted connection. That was not measured with a full fleet.
 The old wait remains behind a load balancer that accepts connections while no edge runs, and with a `Transport` that does not embed one of the package's own.
+
+**Open in the C library.** It dials after up to a quarter of the outage, and at most 15 minutes. We tried a limit of 90 s. A day without edges then took 591 dials in place of 130, which fails `a_day_without_edges_costs_under_a_megabyte_and_a_half`.
+A knock needs the `tcp_*` calls, which most ports leave out, and more code than the core has room for.

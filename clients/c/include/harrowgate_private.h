@@ -13,8 +13,13 @@
 typedef struct {
     uint32_t sector, used; /* where the next record goes */
     uint32_t sequence;     /* of the newest record */
+    uint32_t mark;         /* the address of that sector's last unit while that is erased, or else 0 */
     bool pass_misplaced;   /* the newest pass is not in that sector */
     bool ends_torn;        /* when it was scanned, the last save was not whole */
+    bool goes_by_mark;     /* only the missing mark showed that what it could not read is older */
+    /* src/saved.c: fields of the state that flash holds in another form than the client does. */
+    uint8_t outcome, due;
+    uint64_t saved_at;
 } hg_store;
 
 /* src/writer.c */

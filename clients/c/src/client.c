@@ -25,7 +25,9 @@ void hg_report(hg_client *c, hg_status trouble) {
 
 void hg_read_timer(hg_client *c) {
     const hg_platform *platform = c->config.platform;
-    c->now = hg_max(c->now, platform->now_ms(platform->context));
+    uint64_t before = c->now;
+    c->now = hg_max(before, platform->now_ms(platform->context));
+    hg_note_step(c, before);
 }
 
 uint64_t hg_after(const hg_client *c, uint32_t ms) {
@@ -120,11 +122,12 @@ static bool can_renew(const hg_config *config) {
 }
 
 /* A save that the power cut short may read well in one boot and badly in another. Tells whether that could
- * change what this boot sends or says of its write. A stored or refused one would only be asked about again.
- */
+ * change what this boot sends or says of its write, or of a command that it will call doubtful. A stored or
+ * refused write would only be asked about again. */
 static bool is_unsettled(const hg_client *c) {
     hg_outcome outcome = c->writer.write.outcome;
-    return c->store.ends_torn || outcome == HG_PENDING || outcome == HG_WITHDRAWN || outcome == HG_UNKNOWN;
+    return c->store.ends_torn || outcome == HG_PENDING || outcome == HG_WITHDRAWN || outcome == HG_UNKNOWN ||
+           c->reader.handed > c->reader.place.commit;
 }
 
 hg_status hg_open(hg_client *client, const hg_config *config) {
@@ -207,6 +210,7 @@ hg_status hg_poll(hg_client *client, hg_event *event) {
 }
 
 bool hg_is_busy(const hg_client *client) {
-    return hg_link_is_busy(client) || client->wake_at <= client->now || hg_posts_are_busy(client) ||
+    return hg_link_any(client, HG_KEEPS_AWAKE) || client->wake_at <= client->now ||
+           hg_posts_are_busy(client) ||
            (client->connection.state != HG_TLS_CLOSED && !hg_stream_is_idle(client));
 }

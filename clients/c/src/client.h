@@ -9,6 +9,8 @@
 #define HG_SECOND UINT32_C(1000)
 #define HG_MINUTE (60 * HG_SECOND)
 #define HG_HOUR (60 * HG_MINUTE)
+/* In link.date_offset: the timer has run steadily since an edge stated the date. */
+#define HG_DATE_STEADY UINT64_C(1)
 
 /* client.c */
 void hg_wake_at(hg_client *c, uint64_t time);
@@ -55,7 +57,7 @@ bool hg_reader_is_caught_up(const hg_client *c);
 /* Reports that, and leaves the commands alone for a while. */
 void hg_reader_refused(hg_client *c, hg_status cause);
 /* Takes the place of the named position, which has just been opened. */
-void hg_reader_opened(hg_client *c, hg_place position);
+void hg_reader_opened(hg_client *c, const hg_place *position);
 uint64_t hg_reader_next_id(hg_client *c);
 /* Takes a Delivery's body, which may be in the command buffer already. Returns false if it is malformed. */
 bool hg_reader_take(hg_client *c, hg_bytes body, bool cut);
@@ -82,22 +84,30 @@ void hg_errand_retry(hg_client *c, unsigned errand, uint32_t least_ms);
 void hg_errand_refused(hg_client *c, unsigned errand);
 /* Gives the reads that are put off one more try, while the device is awake. */
 void hg_link_retry_reads(hg_client *c);
-/* Tells whether an errand has yet to be sent, and waits for a connection. */
-bool hg_link_wants_first_try(const hg_client *c);
 /* Sends a ping with the ticket, even if that seems to have ended. Its reply has the date. */
 void hg_link_ping(hg_client *c);
-bool hg_link_is_busy(const hg_client *c);
+
+typedef enum {
+    HG_KEEPS_AWAKE = 1,
+    HG_WANTS_STREAM = 2,
+    HG_WANTS_FIRST_TRY = 4, /* and has yet to be sent */
+    HG_LACKS_DATAGRAMS = 8,
+    HG_AWAITS_STREAM = 16 /* for its answer */
+} hg_errand_sign;
+
+/* Tells whether any errand shows a sign. */
+bool hg_link_any(const hg_client *c, hg_errand_sign sign);
 bool hg_link_can_send(const hg_client *c, unsigned errand);
-bool hg_link_needs_stream(const hg_client *c);
-/* Tells whether unanswered datagrams are the only reason for that. */
+/* Tells whether unanswered datagrams are the only reason to want a stream. */
 bool hg_link_only_misses(const hg_client *c);
-bool hg_link_awaits_stream(const hg_client *c);
 uint32_t hg_link_timeout(const hg_client *c);
 uint8_t hg_edge_after(const hg_client *c, uint8_t edge);
 void hg_link_stream_opened(hg_client *c);
 void hg_link_stream_closed(hg_client *c);
 uint32_t hg_date(const hg_client *c);
 void hg_set_date(hg_client *c, uint32_t date);
+/* Follows a reading of the timer, and casts doubt on the date if that is far beyond the reading before. */
+void hg_note_step(hg_client *c, uint64_t before);
 /* Tells whether a date has come, and otherwise asks to be woken then. */
 bool hg_is_date_due(hg_client *c, uint32_t date);
 

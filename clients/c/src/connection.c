@@ -39,7 +39,8 @@ void hg_dial(hg_client *c, bool for_renewal) {
     /* A dial for a routine reason goes to any edge. So the fleet spreads back over edges that have returned.
      */
     if (n->failures == 0) {
-        n->edge = hg_link_needs_stream(c) ? c->link.edge : (uint8_t)hg_random_below(c, c->config.edge_count);
+        n->edge = hg_link_any(c, HG_WANTS_STREAM) ? c->link.edge
+                                                  : (uint8_t)hg_random_below(c, c->config.edge_count);
     }
     /* An edge that is dropping datagrams may turn away a dial that is made only because they went unanswered.
      */
@@ -106,7 +107,8 @@ void hg_hang_up(hg_client *c) {
 
 void hg_connection_fail(hg_client *c, hg_status cause) {
     hg_connection *n = &c->connection;
-    bool needless = n->state == HG_TLS_GREETED && cause == HG_ERR_UNREACHABLE && !hg_link_awaits_stream(c);
+    bool needless =
+        n->state == HG_TLS_GREETED && cause == HG_ERR_UNREACHABLE && !hg_link_any(c, HG_AWAITS_STREAM);
     hg_hang_up(c);
     if (!needless) {
         hg_report(c, cause);

@@ -11,11 +11,17 @@ enum {
 };
 
 size_t hg_frame_size(const hg_frame *frame) {
-    return frame->head_size + frame->tail.size + frame->padding;
+    return frame->head.size + frame->tail.size + frame->padding;
+}
+
+static void put_zeros(hg_output *out, size_t count) {
+    for (; count > 0; count--) {
+        hg_put_u8(out, 0);
+    }
 }
 
 void hg_put_frame(hg_output *out, const hg_frame *frame, size_t from, size_t size) {
-    const hg_bytes parts[] = {{frame->head, frame->head_size}, frame->tail};
+    const hg_bytes parts[] = {hg_written(&frame->head), frame->tail};
     for (size_t i = 0; i < 2; i++) {
         hg_input part = hg_input_of(parts[i]);
         from -= hg_take(&part, (size_t)hg_min(from, part.rest.size)).size;
@@ -23,35 +29,33 @@ void hg_put_frame(hg_output *out, const hg_frame *frame, size_t from, size_t siz
         hg_put(out, wanted);
         size -= wanted.size;
     }
-    for (; size > 0; size--) {
-        hg_put_u8(out, 0);
-    }
+    put_zeros(out, size);
 }
 
-static hg_output begin(hg_frame *frame, uint8_t type) {
-    hg_output out = hg_output_to(frame->head, sizeof frame->head);
+static hg_output *begin(hg_frame *frame, uint8_t type) {
+    hg_output *out = &frame->head;
+    *out = (hg_output){frame->bytes, 0, sizeof frame->bytes, false};
     frame->tail = hg_bytes_of(NULL, 0);
     frame->padding = 0;
-    hg_put_u32(&out, 0);
-    hg_put_u8(&out, HG_WIRE_VERSION);
-    hg_put_u8(&out, type);
+    hg_put_u32(out, 0);
+    hg_put_u8(out, HG_WIRE_VERSION);
+    hg_put_u8(out, type);
     return out;
 }
 
-static void end(hg_frame *frame, const hg_output *out) {
-    frame->head_size = out->size;
-    hg_set_number(frame->head, 4, hg_frame_size(frame) - 4);
+static void end(hg_frame *frame) {
+    hg_set_number(frame->bytes, 4, hg_frame_size(frame) - 4);
 }
 
 void hg_encode_empty(hg_frame *frame, uint8_t type) {
-    hg_output out = begin(frame, type);
-    end(frame, &out);
+    begin(frame, type);
+    end(frame);
 }
 
 void hg_encode_ping(hg_frame *frame, uint64_t token) {
-    hg_output out = begin(frame, HG_TYPE_PING);
-    hg_put_u64(&out, token);
-    end(frame, &out);
+    hg_output *out = begin(frame, HG_TYPE_PING);
+    hg_put_u64(out, token);
+    end(frame);
 }
 
 /* Takes one character that is not a control, in the shortest form and not a surrogate. */
@@ -104,107 +108,104 @@ uint64_t hg_extend_digest(uint64_t digest, uint64_t checksum) {
 }
 
 void hg_encode_registration(hg_frame *frame, const hg_registration *registration) {
-    hg_output out = begin(frame, HG_TYPE_SUBMIT);
+    hg_output *out = begin(frame, HG_TYPE_SUBMIT);
     unsigned writes = registration->write.size > 0;
-    hg_put_u64(&out, 0); /* no session */
-    hg_put_from(&out, registration->nonce, HG_ID_SIZE);
-    hg_put_u64(&out, registration->since);
-    hg_put_u8(&out, registration->window);
-    hg_put_from(&out, registration->finished, HG_ID_SIZE);
-    hg_put_u64(&out, writes); /* the first request's number */
-    hg_put_u8(&out, writes);
+    hg_put_u64(out, 0); /* no session */
+    hg_put_from(out, registration->nonce, HG_ID_SIZE);
+    hg_put_u64(out, registration->since);
+    hg_put_u8(out, registration->window);
+    hg_put_from(out, registration->finished, HG_ID_SIZE);
+    hg_put_u64(out, writes); /* the first request's number */
+    hg_put_u8(out, writes);
     frame->tail = registration->write;
-    end(frame, &out);
+    end(frame);
 }
 
-static bool is_bare(hg_place place) {
-    return place.view == 0 && place.accepted == 0;
+static bool is_bare(const hg_place *place) {
+    return place->view == 0 && place->accepted == 0;
 }
 
-static void put_rest_of_place(hg_output *out, hg_place place) {
+static void put_rest_of_place(hg_output *out, const hg_place *place) {
     if (!is_bare(place)) {
-        hg_put_u64(out, place.view);
-        hg_put_u64(out, place.accepted);
+        hg_put_u64(out, place->view);
+        hg_put_u64(out, place->accepted);
     }
 }
 
 void hg_encode_position(hg_frame *frame, const hg_position *position) {
-    hg_output out = begin(frame, HG_TYPE_POSITION);
+    hg_output *out = begin(frame, HG_TYPE_POSITION);
     unsigned op = POSITION_ADVANCE;
     if (position->made == HG_MADE_WHENEVER) {
         op = POSITION_OPEN;
     } else if (position->withheld_through != 0) {
         op = POSITION_ADVANCE_PAST_WITHHELD;
     }
-    hg_put_u64(&out, position->id);
-    hg_put_u8(&out, is_bare(position->place) ? op : op | POSITION_HAS_PLACE);
-    hg_put_u64(&out, position->place.commit);
-    hg_put_text(&out, position->name);
-    hg_put_text(&out, position->prefix);
+    hg_put_u64(out, position->id);
+    hg_put_u8(out, is_bare(&position->place) ? op : op | POSITION_HAS_PLACE);
+    hg_put_u64(out, position->place.commit);
+    hg_put_text(out, position->name);
+    hg_put_text(out, position->prefix);
     if (op == POSITION_ADVANCE_PAST_WITHHELD) {
-        hg_put_u8(&out, 1);
-        hg_put_u64(&out, position->withheld_after);
-        hg_put_u64(&out, position->withheld_through);
+        hg_put_u8(out, 1);
+        hg_put_u64(out, position->withheld_after);
+        hg_put_u64(out, position->withheld_through);
     }
-    put_rest_of_place(&out, position->place);
+    put_rest_of_place(out, &position->place);
     if (position->made != 0) {
-        hg_put_u64(&out, position->made);
+        hg_put_u64(out, position->made);
     }
-    end(frame, &out);
+    end(frame);
 }
 
-static void put_fetch(hg_output *out, uint64_t id, hg_place place, hg_bytes prefix) {
+static void put_fetch(hg_output *out, uint64_t id, const hg_place *place, hg_bytes prefix) {
     hg_put_u64(out, id);
-    hg_put_u64(out, place.commit);
-    hg_put_u64(out, 0);       /* until */
-    hg_put_u64(out, 0);       /* at least */
-    hg_put_u64(out, 0);       /* since */
-    hg_put_u32(out, 1);       /* limit */
-    hg_put_u64(out, 0);       /* max bytes, room */
-    hg_put_number(out, 6, 0); /* wait, ahead, replica */
+    hg_put_u64(out, place->commit);
+    put_zeros(out, 24); /* until, at least, since */
+    hg_put_u32(out, 1); /* limit */
+    put_zeros(out, 14); /* max bytes, room, wait, ahead, replica */
     hg_put_u8(out, is_bare(place) ? 0 : FETCH_HAS_PLACE);
     put_rest_of_place(out, place);
     hg_put_text(out, prefix);
 }
 
-void hg_encode_fetch(hg_frame *frame, uint64_t id, hg_place place, hg_bytes prefix) {
-    hg_output out = begin(frame, HG_TYPE_FETCH);
-    put_fetch(&out, id, place, prefix);
-    end(frame, &out);
+void hg_encode_fetch(hg_frame *frame, uint64_t id, const hg_place *place, hg_bytes prefix) {
+    hg_output *out = begin(frame, HG_TYPE_FETCH);
+    put_fetch(out, id, place, prefix);
+    end(frame);
 }
 
-void hg_encode_collect(hg_frame *frame, uint64_t id, hg_place place, hg_bytes prefix) {
-    hg_output out = begin(frame, HG_TYPE_COLLECT);
-    hg_put_u16(&out, 0);
-    put_fetch(&out, id, place, prefix);
-    hg_set_number(frame->head + HG_FRAME_HEADER, 2, out.size - HG_FRAME_HEADER - 2);
-    end(frame, &out);
+void hg_encode_collect(hg_frame *frame, uint64_t id, const hg_place *place, hg_bytes prefix) {
+    hg_output *out = begin(frame, HG_TYPE_COLLECT);
+    hg_put_u16(out, 0);
+    put_fetch(out, id, place, prefix);
+    hg_set_number(frame->bytes + HG_FRAME_HEADER, 2, out->size - HG_FRAME_HEADER - 2);
+    end(frame);
 }
 
 void hg_encode_listen(hg_frame *frame, const hg_listen *listen) {
-    hg_output out = begin(frame, listen->leads ? HG_TYPE_AWAIT : HG_TYPE_LISTEN);
-    hg_put_u32(&out, listen->id);
-    hg_put_u64(&out, listen->place.commit);
-    hg_put_u16(&out, listen->seconds);
-    hg_put_text(&out, listen->prefix);
-    hg_put_u8(&out, listen->leads ? 0 : LISTEN_STANDBY);
+    hg_output *out = begin(frame, listen->leads ? HG_TYPE_AWAIT : HG_TYPE_LISTEN);
+    hg_put_u32(out, listen->id);
+    hg_put_u64(out, listen->place.commit);
+    hg_put_u16(out, listen->seconds);
+    hg_put_text(out, listen->prefix);
+    hg_put_u8(out, listen->leads ? 0 : LISTEN_STANDBY);
     if (listen->leads) {
-        hg_put_u64(&out, listen->place.view);
-        hg_put_u64(&out, listen->place.accepted);
+        hg_put_u64(out, listen->place.view);
+        hg_put_u64(out, listen->place.accepted);
     }
-    end(frame, &out);
+    end(frame);
 }
 
 void hg_encode_have(hg_frame *frame, uint32_t id, uint64_t after) {
-    hg_output out = begin(frame, HG_TYPE_HAVE);
-    hg_put_u32(&out, id);
-    hg_put_u64(&out, after);
-    end(frame, &out);
+    hg_output *out = begin(frame, HG_TYPE_HAVE);
+    hg_put_u32(out, id);
+    hg_put_u64(out, after);
+    end(frame);
 }
 
 void hg_pad_frame(hg_frame *frame, size_t least_size) {
-    if (least_size > frame->head_size) {
-        frame->padding = least_size - frame->head_size;
-        hg_set_number(frame->head, 4, least_size - 4);
+    if (least_size > frame->head.size) {
+        frame->padding = least_size - frame->head.size;
+        hg_set_number(frame->bytes, 4, least_size - 4);
     }
 }

@@ -19,8 +19,15 @@ uint32_t hg_date(const hg_client *c) {
 }
 
 void hg_set_date(hg_client *c, uint32_t date) {
-    c->link.date_offset = ((uint64_t)date * HG_SECOND - c->now) | 1; /* so it is not 0 */
+    c->link.date_offset = ((uint64_t)date * HG_SECOND - c->now) | HG_DATE_STEADY;
     c->link.date_lags = false;
+}
+
+/* A timer that has stepped by 50 days is more likely to have been set than to have run. */
+void hg_note_step(hg_client *c, uint64_t before) {
+    if (c->now - before > UINT32_MAX) {
+        c->link.date_offset &= ~HG_DATE_STEADY;
+    }
 }
 
 bool hg_is_date_due(hg_client *c, uint32_t date) {
@@ -123,15 +130,6 @@ void hg_link_retry_reads(hg_client *c) {
     }
 }
 
-bool hg_link_is_busy(const hg_client *c) {
-    for (unsigned i = 0; i < HG_ERRANDS; i++) {
-        if (c->link.errands[i].active && !c->link.errands[i].put_off) {
-            return true;
-        }
-    }
-    return false;
-}
-
 static bool can_use_datagrams(const hg_client *c, const hg_errand *e) {
     return hg_has_ticket(c) && !e->needs_stream;
 }
@@ -144,42 +142,22 @@ bool hg_link_can_send(const hg_client *c, unsigned errand) {
     return hg_stream_is_open(c) || can_use_datagrams(c, &c->link.errands[errand]);
 }
 
-bool hg_link_needs_stream(const hg_client *c) {
-    for (unsigned i = 0; i < HG_ERRANDS; i++) {
-        if (c->link.errands[i].active && prefers_stream(c, &c->link.errands[i])) {
-            return true;
+bool hg_link_any(const hg_client *c, hg_errand_sign sign) {
+    unsigned signs = 0;
+    for (const hg_errand *e = c->link.errands; e < c->link.errands + HG_ERRANDS; e++) {
+        if (e->active) {
+            signs |= (e->put_off ? 0 : HG_KEEPS_AWAKE) | (e->awaited && e->on_stream ? HG_AWAITS_STREAM : 0) |
+                     (can_use_datagrams(c, e) ? 0 : HG_LACKS_DATAGRAMS);
+        }
+        if (e->active && prefers_stream(c, e)) {
+            signs |= e->tries == 0 ? HG_WANTS_STREAM | HG_WANTS_FIRST_TRY : HG_WANTS_STREAM;
         }
     }
-    return false;
-}
-
-bool hg_link_wants_first_try(const hg_client *c) {
-    for (unsigned i = 0; i < HG_ERRANDS; i++) {
-        const hg_errand *e = &c->link.errands[i];
-        if (e->active && e->tries == 0 && prefers_stream(c, e)) {
-            return true;
-        }
-    }
-    return false;
+    return (signs & sign) != 0;
 }
 
 bool hg_link_only_misses(const hg_client *c) {
-    for (unsigned i = 0; i < HG_ERRANDS; i++) {
-        if (c->link.errands[i].active && !can_use_datagrams(c, &c->link.errands[i])) {
-            return false;
-        }
-    }
-    return c->link.misses >= MISSES_TO_DIAL && !c->datagrams.doubted;
-}
-
-bool hg_link_awaits_stream(const hg_client *c) {
-    for (unsigned i = 0; i < HG_ERRANDS; i++) {
-        const hg_errand *e = &c->link.errands[i];
-        if (e->active && e->awaited && e->on_stream) {
-            return true;
-        }
-    }
-    return false;
+    return c->link.misses >= MISSES_TO_DIAL && !c->datagrams.doubted && !hg_link_any(c, HG_LACKS_DATAGRAMS);
 }
 
 static void repeat_now(hg_client *c, hg_errand *e) {
@@ -227,9 +205,9 @@ static void send_copy(hg_client *c, unsigned errand) {
     } else if (errand == HG_ERRAND_POSITION) {
         hg_position_frame(c, &frame);
     } else if (on_stream) {
-        hg_encode_fetch(&frame, hg_reader_next_id(c), c->reader.place, hg_text(c->config.command_prefix));
+        hg_encode_fetch(&frame, hg_reader_next_id(c), &c->reader.place, hg_text(c->config.command_prefix));
     } else {
-        hg_encode_collect(&frame, hg_reader_next_id(c), c->reader.place, hg_text(c->config.command_prefix));
+        hg_encode_collect(&frame, hg_reader_next_id(c), &c->reader.place, hg_text(c->config.command_prefix));
         hg_datagram_pad(c, &frame);
     }
     if (c->stopped) {
@@ -295,6 +273,11 @@ void hg_link_tend(hg_client *c) {
     for (unsigned i = 0; i < HG_ERRANDS; i++) {
         hg_errand *e = &c->link.errands[i];
         if (!e->active || !hg_is_due(c, e->due)) {
+            continue;
+        }
+        if (e->awaited && e->on_stream && c->stream.got > 0 && c->stream.heard_at > e->sent_at) {
+            e->sent_at = c->now; /* a frame is arriving, and no answer can overtake it */
+            back_off(c, e, STREAM_REPEAT_MS, 0);
             continue;
         }
         if (e->awaited) {

@@ -49,7 +49,7 @@ void hg_position_take(hg_client *c, const hg_positioned *answer) {
     hg_errand_stop(c, HG_ERRAND_POSITION);
     if (opening && ok && answer->made != 0 && answer->made != HG_MADE_WHENEVER) {
         r->made = answer->made;
-        hg_reader_opened(c, answer->place);
+        hg_reader_opened(c, &answer->place);
     } else if (!opening && ok) {
         r->owed = false;
         r->unsaved = true;

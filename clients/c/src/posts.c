@@ -187,6 +187,9 @@ static void register_post(hg_client *c, hg_post *post) {
 }
 
 static void time_out(hg_client *c, hg_post *post) {
+    if (hg_since(c, post->due) > HG_MINUTE) { /* the device has slept, so the others may be due too */
+        post->spread = false;
+    }
     if (post->state == HG_POST_REGISTERED && by_tcp(c) && hg_since(c, post->told_at) < LONGEST_UNSEALED_MS) {
         enter(c, post, HG_POST_CHECKING, patience(c));
         if (hg_line_send(c, post, NULL) <= 0) {

@@ -69,7 +69,7 @@ void hg_reader_tend(hg_client *c) {
         r->first_id = hg_reader_next_id(c);
         hg_errand_start(c, HG_ERRAND_FETCH, false);
     }
-    if (r->unsaved && is_at_rest(c) && !hg_link_is_busy(c)) {
+    if (r->unsaved && is_at_rest(c) && !hg_link_any(c, HG_KEEPS_AWAKE)) {
         hg_save(c);
     }
 }
@@ -82,16 +82,16 @@ static void withhold(hg_reader *r, uint64_t after, uint64_t through) {
 
 /* A device without a place goes on from its position, and an earlier life may have run all before that. One
  * that is ahead of its position has lost an advance, and no longer knows what that withheld. */
-void hg_reader_opened(hg_client *c, hg_place position) {
+void hg_reader_opened(hg_client *c, const hg_place *position) {
     hg_reader *r = &c->reader;
     if (r->place.commit == 0) {
-        r->place = position;
-        r->handed = hg_max(r->handed, position.commit);
+        r->place = *position;
+        r->handed = hg_max(r->handed, position->commit);
         r->withheld_after = r->withheld_through = 0;
     }
-    r->owed = r->place.commit > position.commit;
+    r->owed = r->place.commit > position->commit;
     if (r->owed) {
-        withhold(r, position.commit, r->place.commit);
+        withhold(r, position->commit, r->place.commit);
     }
     hg_reader_hear(c, HG_NEWEST_UNKNOWN);
 }

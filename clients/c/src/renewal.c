@@ -163,7 +163,7 @@ void hg_renewal_tend(hg_client *c) {
     hg_renewal *r = &c->renewal;
     hg_connection *n = &c->connection;
     bool under_way = n->state != HG_TLS_CLOSED && n->for_renewal;
-    if (under_way && !r->yielded && n->failures == 0 && hg_link_wants_first_try(c)) {
+    if (under_way && !r->yielded && n->failures == 0 && hg_link_any(c, HG_WANTS_FIRST_TRY)) {
         r->yielded = true;
         hg_hang_up(c);
     } else if (under_way) {
@@ -180,7 +180,7 @@ void hg_renewal_tend(hg_client *c) {
     bool due = is_renewal_due(c);
     /* Errands go first, unless their dials fail, as they do once the certificate has ended. */
     bool is_free = (n->state == HG_TLS_CLOSED || hg_stream_is_idle(c)) &&
-                   (n->failures > 0 || !hg_link_wants_first_try(c));
+                   (n->failures > 0 || !hg_link_any(c, HG_WANTS_FIRST_TRY));
     if ((due || c->pass.unconfirmed) && is_free && hg_is_due(c, hg_max(r->retry_at, n->dial_at))) {
         hg_hang_up(c);
         r->confirming = !due;

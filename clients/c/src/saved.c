@@ -1,10 +1,11 @@
 /* What the client keeps in flash. Each record's fields are listed once, for both saving and loading, in
- * code_state and code_pass. They are little-endian, and follow each other without gaps. A pending write
+ * state_fields and code_pass. They are little-endian, and follow each other without gaps. A pending write
  * follows the state. A later version may add to the end of the pass, where missing fields are 0. Any other
  * change needs another version of store.c's records. */
 #include "client.h"
 #include "store.h"
 
+#include <stddef.h>
 #include <string.h>
 
 typedef struct {
@@ -21,93 +22,101 @@ static void code_bytes(coder *k, uint8_t *bytes, size_t size) {
     }
 }
 
-/* Returns the number that is loaded, or the one that it has saved. */
-static uint64_t code_number(coder *k, size_t size, uint64_t number) {
-    if (k->loading) {
-        return hg_take_number(&k->in, size);
+static void code_number(coder *k, void *number, size_t size) {
+    const uint16_t one = 1;
+    bool little_endian = *(const uint8_t *)&one == 1;
+    for (size_t i = 0; i < size; i++) {
+        code_bytes(k, (uint8_t *)number + (little_endian ? i : size - 1 - i), 1);
     }
-    hg_put_number(&k->out, size, number);
-    return number;
 }
 
-static void code_u64(coder *k, uint64_t *field) {
-    *field = code_number(k, 8, *field);
-}
-
-static void code_u32(coder *k, uint32_t *field) {
-    *field = (uint32_t)code_number(k, 4, *field);
-}
-
-static void code_u16(coder *k, uint16_t *field) {
-    *field = (uint16_t)code_number(k, 2, *field);
-}
-
-static void code_bool(coder *k, bool *field) {
-    *field = code_number(k, 1, *field) != 0;
-}
+#define CODE_NUMBER(k, number) code_number(k, &(number), sizeof(number))
 
 enum {
-    STATE_SIZE = 208
+    STATE_SIZE = 208,
+    LOAD_TRIES = 16,
+    OWED = 1, /* in hg_store.due */
+    MISSED = 2
 };
 
-static void code_state(coder *k, hg_client *c, uint64_t *saved_at) {
-    hg_writer *w = &c->writer;
-    hg_reader *r = &c->reader;
-    code_u64(k, &c->owner);
-    code_bytes(k, c->cluster, HG_ID_SIZE);
-    code_u64(k, &c->seen);
-    code_u64(k, saved_at);
+#define FIELD(name, is_number)                                                                               \
+    { offsetof(hg_client, name), sizeof((hg_client *)0)->name, is_number }
+#define NUMBER(name) FIELD(name, true)
+#define BYTES(name) FIELD(name, false)
 
-    code_u64(k, &c->link.date_offset);
-    code_u16(k, &c->link.trip);
-    code_bytes(k, &c->link.edge, 1);
-    code_bytes(k, &c->link.misses, 1);
+static const struct {
+    uint16_t offset;
+    uint8_t size;
+    bool is_number;
+} state_fields[] = {NUMBER(owner),
+                    BYTES(cluster),
+                    NUMBER(seen),
+                    NUMBER(store.saved_at),
 
-    code_u64(k, &w->write.label);
-    w->write.outcome = (hg_outcome)code_number(k, 1, w->write.outcome);
-    code_bytes(k, &w->write.cause, 1);
-    code_u64(k, &w->write.commit);
-    code_u64(k, &w->write.offset);
-    code_u64(k, &w->write.session);
-    code_bytes(k, w->id, sizeof w->id);
-    code_bytes(k, w->finished, HG_ID_SIZE);
-    code_bytes(k, w->nonce, HG_ID_SIZE);
-    code_u64(k, &w->since);
-    code_bool(k, &w->bound);
-    code_u64(k, &w->next_since);
-    code_u64(k, &w->voucher_until);
+                    NUMBER(link.date_offset),
+                    NUMBER(link.trip),
+                    NUMBER(link.edge),
+                    NUMBER(link.misses),
 
-    code_u32(k, &r->subject);
-    code_u64(k, &r->place.commit);
-    code_u64(k, &r->place.view);
-    code_u64(k, &r->place.accepted);
-    code_u64(k, &r->handed);
-    code_u64(k, &r->made);
-    uint64_t due = code_number(k, 1, (unsigned)r->owed | (unsigned)r->missed << 1);
-    r->owed = due & 1;
-    r->missed = due & 2;
-    code_u64(k, &r->withheld_after);
-    code_u64(k, &r->withheld_through);
+                    NUMBER(writer.write.label),
+                    NUMBER(store.outcome),
+                    NUMBER(writer.write.cause),
+                    NUMBER(writer.write.commit),
+                    NUMBER(writer.write.offset),
+                    NUMBER(writer.write.session),
+                    BYTES(writer.id),
+                    BYTES(writer.finished),
+                    BYTES(writer.nonce),
+                    NUMBER(writer.since),
+                    NUMBER(writer.bound),
+                    NUMBER(writer.next_since),
+                    NUMBER(writer.voucher_until),
+
+                    NUMBER(reader.subject),
+                    NUMBER(reader.place.commit),
+                    NUMBER(reader.place.view),
+                    NUMBER(reader.place.accepted),
+                    NUMBER(reader.handed),
+                    NUMBER(reader.made),
+                    NUMBER(store.due),
+                    NUMBER(reader.withheld_after),
+                    NUMBER(reader.withheld_through)};
+
+static void code_state(coder *k, hg_client *c) {
+    c->store.saved_at = c->now;
+    c->store.outcome = (uint8_t)c->writer.write.outcome;
+    c->store.due = (uint8_t)((c->reader.owed ? OWED : 0) | (c->reader.missed ? MISSED : 0));
+    for (size_t i = 0; i < sizeof state_fields / sizeof state_fields[0]; i++) {
+        uint8_t *field = (uint8_t *)c + state_fields[i].offset;
+        if (state_fields[i].is_number) {
+            code_number(k, field, state_fields[i].size);
+        } else {
+            code_bytes(k, field, state_fields[i].size);
+        }
+    }
+    c->writer.write.outcome = (hg_outcome)c->store.outcome;
+    c->reader.owed = c->store.due & OWED;
+    c->reader.missed = c->store.due & MISSED;
 }
 
 static void code_pass(coder *k, hg_pass *pass) {
     code_bytes(k, pass->cluster, HG_ID_SIZE);
-    code_u64(k, &pass->certificate);
+    CODE_NUMBER(k, pass->certificate);
     code_bytes(k, pass->keys, sizeof pass->keys);
-    code_u32(k, &pass->renew);
-    code_u32(k, &pass->end);
+    CODE_NUMBER(k, pass->renew);
+    CODE_NUMBER(k, pass->end);
     for (size_t i = 0; i < HG_DISTRUSTED; i++) {
-        code_u64(k, &pass->replaced[i]);
-        code_u32(k, &pass->revoked[i].edge);
-        code_u64(k, &pass->revoked[i].before);
+        CODE_NUMBER(k, pass->replaced[i]);
+        CODE_NUMBER(k, pass->revoked[i].edge);
+        CODE_NUMBER(k, pass->revoked[i].before);
     }
-    code_u32(k, &pass->rotate_at);
-    code_bool(k, &pass->unconfirmed);
-    code_u16(k, &pass->ticket_size);
-    pass->ticket_size = (uint16_t)hg_min(pass->ticket_size, HG_MAX_TICKET);
+    CODE_NUMBER(k, pass->rotate_at);
+    CODE_NUMBER(k, pass->unconfirmed);
+    CODE_NUMBER(k, pass->ticket_size);
+    pass->ticket_size = (uint16_t)hg_at_most(pass->ticket_size, HG_MAX_TICKET);
     code_bytes(k, pass->ticket, pass->ticket_size);
     if (k->loading || pass->origin != 0) {
-        code_u64(k, &pass->origin);
+        CODE_NUMBER(k, pass->origin);
     }
 }
 
@@ -118,7 +127,7 @@ static bool append(hg_client *c, hg_record_kind kind) {
     if (kind == HG_RECORD_PASS) {
         code_pass(&k, &c->pass);
     } else {
-        code_state(&k, c, &c->now);
+        code_state(&k, c);
         write.size = c->writer.write.outcome == HG_PENDING ? c->writer.size : 0;
     }
     return hg_store_append(&c->store, c->config.platform, kind, hg_written(&k.out), write);
@@ -157,55 +166,54 @@ void hg_save_pass(hg_client *c) {
     hg_save(c);
 }
 
-/* Reads the start of a record's body into the client's packet. */
-static bool begin_loading(hg_client *c, coder *k, hg_extent body) {
+/* Reads the state and then the pass into the client's packet, and any write into its buffer. */
+static hg_status load(hg_client *c) {
     const hg_platform *platform = c->config.platform;
-    size_t size = (size_t)hg_min(body.size, sizeof c->packet);
-    *k = (coder){.loading = true, .in = hg_input_of(hg_bytes_of(c->packet, size))};
-    return size == 0 || platform->flash_read(platform->context, body.address, c->packet, size);
-}
-
-static hg_status load_write(hg_client *c, hg_extent state) {
-    const hg_platform *platform = c->config.platform;
-    if (state.size < STATE_SIZE + HG_WRITE_BUFFER(1)) {
-        return HG_ERR_NEWER_STATE;
-    }
-    c->writer.size = state.size - STATE_SIZE;
-    if (c->writer.size > c->config.write_buffer_size) {
-        return HG_ERR_TOO_LARGE;
-    }
-    uint32_t address = state.address + STATE_SIZE;
-    return platform->flash_read(platform->context, address, c->config.write_buffer, c->writer.size)
-               ? HG_OK
-               : HG_ERR_FLASH;
-}
-
-hg_status hg_load(hg_client *c) {
     hg_extent newest[HG_RECORD_KINDS];
-    hg_status status = hg_store_scan(&c->store, c->config.platform, newest);
+    hg_status status = hg_store_scan(&c->store, platform, newest);
     if (status != HG_OK || newest[HG_RECORD_STATE].size == 0) {
         return status;
     }
-    coder k;
-    uint64_t saved_at = 0;
-    if (!begin_loading(c, &k, newest[HG_RECORD_PASS])) {
+    hg_output state = hg_output_to(c->packet, STATE_SIZE);
+    hg_output pass = hg_output_to(c->packet + STATE_SIZE, (sizeof c->packet - STATE_SIZE) / 16 * 16);
+    hg_output write = hg_output_to(c->config.write_buffer, c->config.write_buffer_size);
+    if (!hg_store_read(platform, &newest[HG_RECORD_PASS], &pass, &pass) ||
+        !hg_store_read(platform, &newest[HG_RECORD_STATE], &state, &write)) {
         return HG_ERR_FLASH;
     }
+    coder k = {.loading = true, .in = hg_input_of(hg_written(&pass))};
     code_pass(&k, &c->pass);
-    if (!begin_loading(c, &k, newest[HG_RECORD_STATE])) {
+    k.in = hg_input_of(hg_written(&state));
+    code_state(&k, c);
+    uint64_t saved_at = c->store.saved_at;
+    if (c->store.goes_by_mark && c->pass.origin == 0) { /* version 0.7.0 saved no origin, and left no marks */
         return HG_ERR_FLASH;
     }
-    code_state(&k, c, &saved_at);
     if (memcmp(c->pass.cluster, c->cluster, HG_ID_SIZE) != 0) {
         c->pass.ticket_size = 0;
     }
-    if (!c->config.platform->clock_kept || c->now < saved_at) {
-        if (c->link.date_offset != 0) {
-            /* It is no earlier than that. */
-            hg_set_date(c, (uint32_t)hg_divide(saved_at + c->link.date_offset, HG_SECOND));
+    if (!platform->clock_kept || c->now < saved_at) {
+        if (c->link.date_offset != 0) { /* it is no earlier than it was */
+            c->link.date_offset += (saved_at - c->now) & ~HG_DATE_STEADY;
         }
         c->link.date_lags = true;
         c->writer.voucher_until = 0;
+    } else {
+        hg_note_step(c, saved_at);
     }
-    return c->writer.write.outcome == HG_PENDING ? load_write(c, newest[HG_RECORD_STATE]) : HG_OK;
+    c->writer.size = (uint32_t)write.size;
+    if (write.overrun) {
+        return HG_ERR_TOO_LARGE;
+    }
+    return c->writer.write.outcome == HG_PENDING && write.size < HG_WRITE_BUFFER(1) ? HG_ERR_NEWER_STATE
+                                                                                    : HG_OK;
+}
+
+/* A torn cell may spoil a record that has just read well. */
+hg_status hg_load(hg_client *c) {
+    hg_status status = HG_ERR_FLASH;
+    for (int tries = 0; tries < LOAD_TRIES && status == HG_ERR_FLASH; tries++) {
+        status = load(c);
+    }
+    return status;
 }

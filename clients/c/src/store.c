@@ -7,15 +7,18 @@
  * Nothing is programmed twice: a record that was torn or has decayed is stepped over. The present sector is
  * the one with the newest state, and is never erased. So a power cut leaves either the old state or the new.
  *
- * A cell that the power cut left half charged may read well in one boot, and wrongly or not at all in the
- * next. A header that has one hides, when it reads well, whatever lies within its size. So nothing is
+ * A cell that the power cut left half charged may read well once, and wrongly or not at all the next
+ * time. A header that has one hides, when it reads well, whatever lies within its size. So nothing is
  * appended after a bad header. Version 0.7.0 did append there, so the first CHUNK of a record that is not
  * whole may be followed by another.
  *
  * A sector's first state is followed by the pass in the same save. If it is alone, it may have such a cell,
  * and nothing has been done on its strength. It is loaded, but the sector before stays the present one.
  *
- * Flash that cannot be read is stepped over only if it is torn, or lies in an older sector.
+ * A sector's last unit is its mark. That is programmed once the next sector has been erased, and before
+ * anything is saved there. So while it is erased, no other sector has a newer state.
+ *
+ * Flash that cannot be read is stepped over only if it is torn, or is known to be older than a state.
  */
 #include "store.h"
 
@@ -49,7 +52,8 @@ typedef struct {
     uint32_t sequence; /* the highest in any header, or 0 */
     uint32_t state;    /* the sequence of the newest state, or 0 */
     bool alone;        /* nothing follows the first record */
-    bool hides;        /* a read has failed that no torn program explains */
+    bool hides;        /* a read has failed since the newest state, which no torn program explains */
+    bool unmarked;     /* the last unit is erased */
 } scan;
 
 /* Reads within one unit, twice if need be. Flash with error correction cannot read a unit that was torn. But
@@ -68,17 +72,27 @@ static bool read_flash(scan *s, uint32_t address, uint8_t *out, size_t size) {
     return false;
 }
 
-/* Tells whether the body at an extent goes on from a CRC to the one that follows it. */
-static bool is_whole(scan *s, hg_extent body, uint32_t crc) {
+/* Tells whether a body goes on from its header's CRC to the one that follows it. Without a head, it keeps
+ * nothing. */
+static bool is_whole(scan *s, const hg_extent *body, hg_output *head, hg_output *tail) {
     uint8_t piece[HEADER]; /* the smallest unit */
-    for (uint32_t done = 0; done < body.size; done += sizeof piece) {
-        size_t size = hg_at_most(body.size - done, sizeof piece);
-        if (!read_flash(s, body.address + done, piece, size)) {
+    uint32_t crc = body->crc;
+    for (uint32_t done = 0; done < body->size; done += sizeof piece) {
+        size_t size = hg_at_most(body->size - done, sizeof piece);
+        if (!read_flash(s, body->address + done, piece, size)) {
             return false;
         }
         crc = hg_crc32(crc, hg_bytes_of(piece, size));
+        if (head != NULL) {
+            hg_put_from(done < head->capacity ? head : tail, piece, size);
+        }
     }
-    return read_flash(s, body.address + body.size, piece, CRC) && hg_number_at(piece, CRC) == crc;
+    return read_flash(s, body->address + body->size, piece, CRC) && hg_number_at(piece, CRC) == crc;
+}
+
+bool hg_store_read(const hg_platform *platform, const hg_extent *body, hg_output *head, hg_output *tail) {
+    scan s = {.platform = platform};
+    return body->size == 0 || is_whole(&s, body, head, tail);
 }
 
 /* Tells whether a unit begins with the header of a record that fits in so many bytes. */
@@ -89,6 +103,19 @@ static bool is_header(const uint8_t *unit, uint32_t room) {
            footprint(size) <= room;
 }
 
+/* Tells whether it is whole. */
+static bool take_record(scan *s, uint8_t kind, const hg_extent *body, hg_extent newest[HG_RECORD_KINDS]) {
+    bool whole = is_whole(s, body, NULL, NULL);
+    if (whole && body->sequence > newest[kind].sequence) {
+        newest[kind] = *body;
+    }
+    if (whole && kind == HG_RECORD_STATE) {
+        s->state = body->sequence;
+        s->hides = false;
+    }
+    return whole;
+}
+
 static hg_status scan_sector(scan *s, uint32_t sector, hg_extent newest[HG_RECORD_KINDS]) {
     uint32_t sector_size = s->platform->sector_size, start = sector * sector_size;
     uint32_t begin = 0, end = 0; /* of the last record */
@@ -96,11 +123,13 @@ static hg_status scan_sector(scan *s, uint32_t sector, hg_extent newest[HG_RECOR
         uint8_t unit[HG_FLASH_UNIT];
         s->limit = start + (at < end ? end : sector_size);
         bool read = read_flash(s, start + at, unit, sizeof unit), whole = false;
+        s->unmarked = at >= end && read && is_erased(unit, sizeof unit);
         if (read && is_header(unit, sector_size - at)) {
             uint8_t kind = unit[3];
             hg_extent body = {.address = start + at + HEADER,
                               .sequence = (uint32_t)hg_number_at(unit + 4, 4),
-                              .size = (uint32_t)hg_number_at(unit + 8, 4)};
+                              .size = (uint32_t)hg_number_at(unit + 8, 4),
+                              .crc = (uint32_t)hg_number_at(unit + 12, CRC)};
             if (unit[2] != VERSION || kind >= HG_RECORD_KINDS) {
                 return HG_ERR_NEWER_STATE;
             }
@@ -108,14 +137,8 @@ static hg_status scan_sector(scan *s, uint32_t sector, hg_extent newest[HG_RECOR
             s->used = end = at + footprint(body.size);
             s->limit = start + end;
             s->sequence = hg_at_least(s->sequence, body.sequence);
-            whole = is_whole(s, body, (uint32_t)hg_number_at(unit + 12, CRC));
-            if (whole && body.sequence > newest[kind].sequence) {
-                newest[kind] = body;
-            }
-            if (whole && kind == HG_RECORD_STATE) {
-                s->state = body.sequence;
-            }
-        } else if (at >= end && !(read && is_erased(unit, sizeof unit))) {
+            whole = take_record(s, kind, &body, newest);
+        } else if (at >= end && !s->unmarked) {
             s->used = sector_size;
         }
         at = whole || (at >= begin + CHUNK && at < end) ? end : at + HG_FLASH_UNIT;
@@ -140,6 +163,7 @@ hg_status hg_store_scan(hg_store *store, const hg_platform *platform, hg_extent 
             present = s.state;
             store->sector = sector;
             store->used = s.used;
+            store->mark = s.unmarked && !s.hides ? (sector + 1) * platform->sector_size - HG_FLASH_UNIT : 0;
         }
         if (s.hides) {
             hiding = hg_at_least(hiding, s.sequence != 0 ? s.sequence : UINT32_MAX);
@@ -151,7 +175,8 @@ hg_status hg_store_scan(hg_store *store, const hg_platform *platform, hg_extent 
     store->ends_torn = store->sequence > hg_at_least(present, pass.sequence);
     store->sequence++; /* a half-programmed header that reads well on another day must not tie with a later
                           one */
-    return hiding == 0 || hiding < present ? HG_OK : HG_ERR_FLASH;
+    store->goes_by_mark = hiding != 0 && hiding >= present;
+    return store->goes_by_mark && store->mark == 0 ? HG_ERR_FLASH : HG_OK;
 }
 
 /* Programs bytes in whole units, and reads them back. */
@@ -191,7 +216,7 @@ static void program(programmer *p, hg_bytes bytes) {
 bool hg_store_append(hg_store *store, const hg_platform *platform, hg_record_kind kind, hg_bytes head,
                      hg_bytes tail) {
     uint32_t size = (uint32_t)(head.size + tail.size);
-    if (footprint(size) > platform->sector_size - store->used) {
+    if (footprint(size) + HG_FLASH_UNIT > platform->sector_size - store->used) {
         return false;
     }
     uint8_t header[HEADER], trailer[CRC];
@@ -219,5 +244,13 @@ bool hg_store_begin_sector(hg_store *store, const hg_platform *platform, uint32_
     store->sector = sector;
     store->used = 0;
     store->pass_misplaced = true;
-    return platform->flash_erase(platform->context, sector);
+    if (!platform->flash_erase(platform->context, sector)) {
+        return false;
+    }
+    if (store->mark != 0) { /* if this fails, the sector is worn out, and must not stop the device */
+        programmer p = {.platform = platform, .address = store->mark, .filled = HG_FLASH_UNIT};
+        flush(&p);
+    }
+    store->mark = (sector + 1) * platform->sector_size - HG_FLASH_UNIT;
+    return true;
 }

@@ -16,7 +16,7 @@ bool hg_stream_is_open(const hg_client *c) {
 }
 
 bool hg_stream_is_idle(const hg_client *c) {
-    return hg_stream_is_open(c) && !c->stream.asked && !hg_link_awaits_stream(c);
+    return hg_stream_is_open(c) && !c->stream.asked && !hg_link_any(c, HG_AWAITS_STREAM);
 }
 
 void hg_stream_send(hg_client *c, const hg_frame *frame) {
@@ -186,14 +186,14 @@ static void tend_open(hg_client *c) {
     if (!s->asked && wants_ticket(c)) {
         ask_for_ticket(c);
     }
-    if (hg_link_needs_stream(c)) {
+    if (hg_link_any(c, HG_WANTS_STREAM)) {
         s->keep_until = hg_after(c, KEEP_MS);
     }
     if (s->asked) {
         if (hg_is_due(c, c->connection.deadline) && hg_stream_is_open(c)) {
             hg_connection_fail(c, HG_ERR_UNREACHABLE);
         }
-    } else if (!hg_link_awaits_stream(c) && hg_is_due(c, s->keep_until)) {
+    } else if (!hg_link_any(c, HG_AWAITS_STREAM) && hg_is_due(c, s->keep_until)) {
         c->connection.failures = 0;
         hg_hang_up(c);
     }
@@ -202,7 +202,7 @@ static void tend_open(hg_client *c) {
 void hg_stream_tend(hg_client *c) {
     hg_stream *s = &c->stream;
     if (c->connection.state == HG_TLS_CLOSED) {
-        if ((hg_link_needs_stream(c) || wants_ticket(c)) && hg_is_due(c, c->connection.dial_at)) {
+        if ((hg_link_any(c, HG_WANTS_STREAM) || wants_ticket(c)) && hg_is_due(c, c->connection.dial_at)) {
             *s = (hg_stream){.asks = s->asks, .ask_at = s->ask_at};
             hg_dial(c, false);
         }

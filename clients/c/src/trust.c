@@ -146,9 +146,9 @@ static bool note_rotation(hg_client *c, const hg_certificate *own, const hg_cert
 }
 
 /* The device's idea of the date may be far off after a reboot. It is believed only within its own
- * certificate's life. */
+ * certificate's life, and not after a long step of the timer. */
 static bool has_ended(const hg_client *c, const hg_certificate *own, const hg_certificate *edge) {
-    bool believed = c->link.date_offset != 0 && hg_date(c) <= own->ends;
+    bool believed = (c->link.date_offset & HG_DATE_STEADY) && hg_date(c) <= own->ends;
     return edge->ends < hg_at_least(believed ? hg_date(c) : 0, own->began);
 }
 

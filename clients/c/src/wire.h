@@ -61,10 +61,10 @@ enum {
 
 /* A frame to send: its head, and then a tail that is not copied. The largest head is a Position. */
 typedef struct {
-    uint8_t head[64 + HG_MAX_POSITION_NAME + HG_MAX_TOPIC];
-    size_t head_size;
+    hg_output head; /* into bytes */
     hg_bytes tail;
     size_t padding; /* zeros after the tail */
+    uint8_t bytes[64 + HG_MAX_POSITION_NAME + HG_MAX_TOPIC];
 } hg_frame;
 
 size_t hg_frame_size(const hg_frame *frame);
@@ -108,8 +108,8 @@ void hg_encode_ping(hg_frame *frame, uint64_t token);
 void hg_encode_registration(hg_frame *frame, const hg_registration *registration);
 void hg_encode_position(hg_frame *frame, const hg_position *position);
 /* Both ask for one record, and do not wait.  */
-void hg_encode_fetch(hg_frame *frame, uint64_t id, hg_place place, hg_bytes prefix);
-void hg_encode_collect(hg_frame *frame, uint64_t id, hg_place place, hg_bytes prefix);
+void hg_encode_fetch(hg_frame *frame, uint64_t id, const hg_place *place, hg_bytes prefix);
+void hg_encode_collect(hg_frame *frame, uint64_t id, const hg_place *place, hg_bytes prefix);
 /* A standby's Listen, or a lead's Await. */
 void hg_encode_listen(hg_frame *frame, const hg_listen *listen);
 void hg_encode_have(hg_frame *frame, uint32_t id, uint64_t after);

@@ -395,12 +395,46 @@ static void a_half_charged_cell_doubles_nothing_however_it_reads(void) {
     }
 }
 
+static void a_cell_that_reads_differently_within_a_boot_spoils_nothing(void) {
+    for (unsigned variant = 0; variant < 320; variant++) {
+        begin(__func__, HG_WAKE_BY_UDP, true, true);
+        write_reading(HG_STORED);
+        w.seed += variant;
+        if (tear_reading(1 + variant % 8)) {
+            weak.flickers = true;
+            device_boot();
+            CHECK(d.client.reader.handed == 0 && d.client.reader.withheld_through == 0);
+            device_run_for(20 * HG_SECOND);
+            write_reading(HG_STORED);
+        }
+    }
+}
+
+static void a_doubtful_command_never_comes_again_as_a_command(void) {
+    begin(__func__, HG_WAKE_BY_UDP, true, true);
+    write_reading(HG_STORED);
+    cluster_add_command(8, 0);
+    w.faults.weak_in = 4; /* the last program of a state */
+    if (setjmp(w.power_cut) == 0) {
+        device_run_for(HG_SECOND);
+    }
+    CHECK(weak.bit != 0 && !w.commands[0].reported);
+    for (int boot = 0; boot < 2; boot++) {
+        hg_event event = {.type = HG_EVENT_NONE};
+        boot_with_weak_cell(boot == 1);
+        while (hg_poll(&d.client, &event) == HG_OK && event.type == HG_EVENT_NONE) {
+            wait_until(event.wake_at + w.boot_time);
+        }
+        CHECK(event.type == HG_EVENT_DOUBTFUL_COMMAND);
+    }
+}
+
 static void a_record_that_version_0_7_put_after_a_torn_header_is_found(void) {
     begin(__func__, HG_WAKE_BY_WRITES, false, true);
     write_reading(HG_STORED);
     uint32_t torn_at = d.client.store.used;
     CHECK(tear_reading(1));
-    weak = (torn_cell){torn_at, 1, false};
+    weak = (torn_cell){torn_at, 1, false, false};
     boot_with_weak_cell(true);
     d.client.store.used = torn_at + 64;
     device_publish(8);
@@ -455,6 +489,7 @@ static hg_status open_without(uint32_t from, uint32_t to) {
 static void flash_that_is_unreadable_for_one_boot_brings_no_older_state_back(void) {
     for (uint64_t readings = 1; readings < 40; readings += 6) {
         begin(__func__, HG_WAKE_BY_WRITES, false, true);
+        d.client.pass.origin = 1; /* so that a sector without a mark is believed to be the newest */
         while (d.taken < readings) {
             write_reading(d.taken % 17 == 16 ? HG_REFUSED : HG_STORED);
         }
@@ -478,6 +513,50 @@ static void an_older_sector_that_is_partly_unreadable_stops_nothing(void) {
         write_reading(HG_STORED);
     } while (d.client.store.sector == 0);
     CHECK(open_without(0, SECTOR / 2) == HG_OK && hg_last_write(&d.client).label == d.taken);
+}
+
+static void a_decayed_unit_before_the_last_save_stops_nothing(void) {
+    begin(__func__, HG_WAKE_BY_WRITES, false, true);
+    write_reading(HG_STORED);
+    write_reading(HG_STORED);
+    uint32_t last_save = d.client.store.used - 256;
+    for (uint32_t at = 0; at < last_save; at += HG_FLASH_UNIT) {
+        CHECK(open_without(at, at + HG_FLASH_UNIT) == HG_OK && hg_last_write(&d.client).label == 2 &&
+              hg_last_write(&d.client).outcome == HG_STORED);
+    }
+}
+
+static void a_sector_that_a_torn_erase_has_made_unreadable_stops_nothing(void) {
+    static unsigned erases;
+    static hg_wake wake;
+    for (wake = HG_WAKE_BY_WRITES; wake <= HG_WAKE_BY_UDP; wake++) { /* two sectors, and three */
+        begin(__func__, wake, false, true);
+        d.client.pass.origin = 1; /* which the simulated authority does not state */
+        write_reading(HG_STORED);
+        for (erases = 0; erases < 4; erases++) {
+            w.faults.erase_spoils = true;
+            if (setjmp(w.power_cut) == 0) {
+                while (d.taken < WRITES - 1) {
+                    device_publish(1500);
+                    device_run_for(20 * HG_SECOND);
+                }
+            }
+            CHECK(!w.faults.erase_spoils);
+            device_boot();
+            device_run_for(20 * HG_SECOND);
+            write_reading(d.taken % 17 == 16 ? HG_REFUSED : HG_STORED);
+        }
+    }
+}
+
+/* That version left no mark on a sector, and no origin in the pass. */
+static void an_unreadable_sector_that_version_0_7_began_brings_no_older_state_back(void) {
+    begin(__func__, HG_WAKE_BY_WRITES, false, true);
+    do {
+        write_reading(d.taken % 17 == 16 ? HG_REFUSED : HG_STORED);
+    } while (d.client.store.sector == 0);
+    memset(flash + SECTOR - HG_FLASH_UNIT, 0xff, HG_FLASH_UNIT);
+    CHECK(open_without(SECTOR, 2 * SECTOR) == HG_ERR_FLASH);
 }
 
 /* Tells whether a boot has used the flash, and if so cuts the power as that begins. */
@@ -689,6 +768,48 @@ static void a_timer_that_jumps_past_the_edges_certificates_is_put_right_by_the_t
     write_reading(HG_STORED);
 }
 
+static void a_timer_that_jumps_past_the_edges_certificates_stops_no_device_without_udp(void) {
+    for (int reboots = 0; reboots < 2; reboots++) {
+        begin(__func__, HG_WAKE_BY_WRITES, false, true);
+        credential.certificates[0] =
+            make_certificate((uint8_t *)credential.certificates[0].data, "meter",
+                             "harrowgate://c1/v1/gateway?issued=1800000000000000000", 260);
+        w.faults.udp_blocked = true;
+        device_boot();
+        write_reading(HG_STORED);
+        device_run_for(HG_MINUTE);
+        w.timer_ahead = DAY * 11 * 365;
+        if (reboots) {
+            device_boot();
+        }
+        write_reading(HG_STORED);
+    }
+}
+
+static void a_command_that_is_slow_to_arrive_is_fetched_once(void) {
+    begin(__func__, HG_WAKE_BY_WRITES, true, true);
+    write_reading(HG_STORED);
+    cluster_add_command(9000, 0);
+    w.faults.stream_gap_ms = 2000;
+    w.stream_packets = 0;
+    device_publish(8);
+    device_run_for(5 * HG_MINUTE);
+    CHECK(w.commands[0].reported && w.stream_packets < 2 * 9000 / HG_MAX_DATAGRAM);
+}
+
+static void checks_that_all_fall_due_in_a_sleep_are_spread_again(void) {
+    begin(__func__, HG_WAKE_BY_UDP, true, true);
+    device_run_for(HG_HOUR);
+    sleep_for(HG_HOUR);
+    device_run_for(HG_MINUTE);
+    for (unsigned edge = 0; edge < EDGES; edge++) {
+        edge_restart(edge);
+    }
+    cluster_add_command(8, 0);
+    device_run_for(10 * HG_MINUTE);
+    CHECK(w.commands[0].run);
+}
+
 static void a_write_by_tls_does_not_wait_for_the_signer(void) {
     for (uint64_t renewing_for = 0; renewing_for <= HG_SECOND; renewing_for += HG_SECOND) {
         begin(__func__, HG_WAKE_BY_WRITES, false, true);
@@ -754,10 +875,15 @@ int main(void) {
     the_least_sector_holds_the_largest_write_and_ticket();
     a_decayed_record_hides_no_later_one();
     a_half_charged_cell_doubles_nothing_however_it_reads();
+    a_cell_that_reads_differently_within_a_boot_spoils_nothing();
+    a_doubtful_command_never_comes_again_as_a_command();
     a_record_that_version_0_7_put_after_a_torn_header_is_found();
     a_read_that_fails_in_passing_brings_no_older_state_back();
     flash_that_is_unreadable_for_one_boot_brings_no_older_state_back();
     an_older_sector_that_is_partly_unreadable_stops_nothing();
+    a_decayed_unit_before_the_last_save_stops_nothing();
+    a_sector_that_a_torn_erase_has_made_unreadable_stops_nothing();
+    an_unreadable_sector_that_version_0_7_began_brings_no_older_state_back();
     cuts_in_two_boots_in_a_row_leave_a_state();
     a_write_that_one_boot_has_not_found_stays_away();
     a_write_that_was_given_up_is_never_pending_again();
@@ -770,6 +896,9 @@ int main(void) {
     a_day_of_refused_reads_takes_few_handshakes();
     a_timer_that_jumps_ahead_stops_nothing();
     a_timer_that_jumps_past_the_edges_certificates_is_put_right_by_the_ticket();
+    a_timer_that_jumps_past_the_edges_certificates_stops_no_device_without_udp();
+    a_command_that_is_slow_to_arrive_is_fetched_once();
+    checks_that_all_fall_due_in_a_sleep_are_spread_again();
     a_write_by_tls_does_not_wait_for_the_signer();
     an_edge_that_has_returned_soon_wakes_the_device();
     the_layout_of_flash_stays();

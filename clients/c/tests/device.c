@@ -57,7 +57,8 @@ void device_boot(void) {
     CHECK(last.label == d.taken || last.label == d.published);
     d.published = d.taken = last.label;
     hg_outcome told = d.outcomes[last.label];
-    if (last.outcome == HG_PENDING && weak.reads_badly && (told == HG_STORED || told == HG_REFUSED)) {
+    if (last.outcome == HG_PENDING && (weak.reads_badly || weak.flickers) &&
+        (told == HG_STORED || told == HG_REFUSED)) {
         d.outcomes[last.label] = HG_NO_WRITE; /* the save of that outcome was cut short */
     } else if (last.outcome == HG_PENDING) {
         CHECK(d.outcomes[last.label] == HG_NO_WRITE);
@@ -100,6 +101,9 @@ static void check_command(hg_event_type type, const hg_command *heard) {
     d.expired += type == HG_EVENT_EXPIRED_COMMAND;
     CHECK(type != HG_EVENT_EXPIRED_COMMAND || (c->expires != HG_NEVER && heard->payload.size == 0));
     CHECK(type != HG_EVENT_OVERSIZED_COMMAND || c->size + 33 > 2000); /* with its topic, sender and header */
+    if (type == HG_EVENT_DOUBTFUL_COMMAND) {                          /* the program may carry it out */
+        d.last_run = (unsigned)hg_max(d.last_run, index + 1);
+    }
     if (type != HG_EVENT_COMMAND) {
         return;
     }

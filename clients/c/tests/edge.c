@@ -142,8 +142,8 @@ static bool bring_command(listener *l) {
     static uint8_t body[LARGEST_FRAME];
     hg_output out = hg_output_to(body, sizeof body);
     hg_frame fetch;
-    hg_encode_fetch(&fetch, 0, (hg_place){l->after, l->view, 0}, hg_text(""));
-    cluster_fetch(hg_input_of(hg_bytes_of(fetch.head + HG_FRAME_HEADER, fetch.head_size - HG_FRAME_HEADER)),
+    hg_encode_fetch(&fetch, 0, &(hg_place){l->after, l->view, 0}, hg_text(""));
+    cluster_fetch(hg_input_of(hg_bytes_of(fetch.bytes + HG_FRAME_HEADER, fetch.head.size - HG_FRAME_HEADER)),
                   &out, w.now - l->since);
     bool brought = body[8] == HG_RESULT_OK && out.size < 600;
     if (brought) {

@@ -6,17 +6,23 @@
 uint8_t flash[SECTORS * SECTOR];
 
 torn_cell weak;
+static uint32_t unreadable_sector; /* plus one: its erase was torn, on flash with error correction */
 
 void reset_flash(void) {
     weak = (torn_cell){0};
+    unreadable_sector = 0;
     memset(flash, 0xff, sizeof flash);
 }
 
 static bool flash_read(void *context, uint32_t address, uint8_t *out, size_t size) {
     (void)context;
     CHECK(address <= sizeof flash && size <= sizeof flash - address);
+    if (address / SECTOR + 1 == unreadable_sector) {
+        return false;
+    }
     memcpy(out, flash + address, size);
-    if (!weak.reads_badly || weak.address < address || weak.address - address >= size) {
+    if (weak.bit == 0 || weak.address < address || weak.address - address >= size ||
+        !(weak.flickers ? draw(2) : weak.reads_badly)) {
         return true;
     }
     out[weak.address - address] |= weak.bit;
@@ -28,7 +34,7 @@ static void leave_weak(uint32_t address, hg_bytes data) {
     memcpy(flash + address, data.data, data.size);
     for (weak.bit = 0; weak.bit == 0;) {
         size_t at = (size_t)draw(draw(2) ? HG_FLASH_UNIT : data.size);
-        weak = (torn_cell){address + (uint32_t)at, (uint8_t)(~data.data[at] & 1U << draw(8)), false};
+        weak = (torn_cell){address + (uint32_t)at, (uint8_t)(~data.data[at] & 1U << draw(8)), false, false};
     }
     longjmp(w.power_cut, 1);
 }
@@ -63,6 +69,11 @@ static bool flash_erase(void *context, uint32_t sector) {
     (void)context;
     CHECK(sector < SECTORS);
     uint8_t *cells = flash + (size_t)sector * SECTOR;
+    if (w.faults.erase_spoils) {
+        w.faults.erase_spoils = false;
+        unreadable_sector = sector + 1;
+        longjmp(w.power_cut, 1);
+    }
     if (chance(20 * w.faults.power_cut)) {
         for (size_t at = 0; at < SECTOR; at += 256) {
             size_t from = (size_t)draw(256);
@@ -75,6 +86,7 @@ static bool flash_erase(void *context, uint32_t sector) {
     }
     memset(cells, 0xff, SECTOR);
     weak = weak.address / SECTOR == sector ? (torn_cell){0} : weak;
+    unreadable_sector = unreadable_sector == sector + 1 ? 0 : unreadable_sector;
     w.erases++;
     return true;
 }

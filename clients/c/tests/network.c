@@ -64,6 +64,8 @@ static void carry(route r, bool to_device, hg_bytes bytes) {
     for (hg_input in = hg_input_of(bytes); in.rest.size > 0 && c->number == r.connection;) {
         c->last_at[to_device] =
             hg_max(c->last_at[to_device], w.now + ONE_WAY_MS + (chance(w.faults.late) ? draw(4000) : 0));
+        c->last_at[to_device] += to_device ? w.faults.stream_gap_ms : 0;
+        w.stream_packets += to_device;
         launch(r, to_device, c->last_at[to_device],
                hg_take(&in, (size_t)hg_min(in.rest.size, sizeof packets[0].bytes)));
     }

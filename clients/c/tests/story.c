@@ -105,6 +105,7 @@ void play_story(uint64_t seed, hg_bytes script, unsigned hostile) {
     if (setjmp(w.power_cut) != 0) {
         wait_until(w.now + draw(2000));
         weak.reads_badly = weak.bit != 0 && draw(2);
+        weak.flickers = weak.bit != 0 && draw(2);
     }
     device_boot();
     while (steps++ < (script.size > 0 ? FUZZED_STEPS : STEPS)) {

@@ -28,8 +28,10 @@ typedef struct {
     bool cut_off[EDGES]; /* from the replicas */
     bool reads_put_off;  /* at every edge */
     bool signer_frozen;
-    unsigned weak_in;      /* the power fails at the end of this program from now, unless it is 0 */
-    bool error_correction; /* a read fails if it has a cell that reads badly */
+    unsigned weak_in;       /* the power fails at the end of this program from now, unless it is 0 */
+    bool error_correction;  /* a read fails if it has a cell that reads badly */
+    bool erase_spoils;      /* the power fails in the next erase, and leaves the whole sector unreadable */
+    unsigned stream_gap_ms; /* between the packets of a connection to the device */
 } faults;
 
 typedef struct {
@@ -48,7 +50,7 @@ typedef struct {
     jmp_buf power_cut;
     uint64_t trace; /* a hash of all that the device has sent and saved */
 
-    unsigned requests, dials, erases, saves, renewals;
+    unsigned requests, stream_packets, dials, erases, saves, renewals;
 
     /* What the cluster knows, and the device must not contradict. */
     unsigned runs[WRITES];
@@ -84,6 +86,7 @@ typedef struct {
     uint32_t address;
     uint8_t bit;      /* 0 if there is none */
     bool reads_badly; /* in this boot */
+    bool flickers;    /* in this boot, at each read anew */
 } torn_cell;
 
 extern torn_cell weak;
@@ -148,7 +151,7 @@ typedef struct {
     uint64_t published; /* the last label that hg_publish has been given */
     uint64_t taken;     /* and the last that it has taken */
     hg_outcome outcomes[WRITES];
-    unsigned last_run; /* of the commands, plus one */
+    unsigned last_run; /* of the commands that it has run or been told were doubtful, plus one */
     unsigned doubtful, expired, missed;
 } device;
 
