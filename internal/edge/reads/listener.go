@@ -158,19 +158,19 @@ func (c *Core) wakeListeners(s *stem, prefix []byte, r *wire.Record) {
 			if l.owed && place >= maxOwnListeners {
 				c.listeners.stopWaiting(l) // or else each record of a prefix that a fleet shares would visit all of that
 			}
-			if !l.owed {
-				l.round, l.dials = 0, needsConnection(r)
-			}
 			if l.lead != nil && !l.owed {
 				l.lead.bytes, l.lead.expiry, l.lead.fleet = r.StampedSize(), r.Expiry, r.IsFleetCommand()
 			}
-			c.oweWakeUp(l, wire.News{Result: wire.OK, Newest: r.Commit, Seen: true}, flowOf(r))
+			c.oweWakeUp(l, wire.News{Result: wire.OK, Newest: r.Commit, Seen: true}, flowOf(r), needsConnection(r))
 		}
 		l = next
 	}
 }
 
-func (c *Core) oweWakeUp(l *registered, news wire.News, flow uint64) {
+func (c *Core) oweWakeUp(l *registered, news wire.News, flow uint64, dials bool) {
+	if !l.owed {
+		l.round, l.dials = 0, dials
+	}
 	if !l.standby {
 		c.queueFor(l.dials).add(flow, l, &l.round)
 	} else {

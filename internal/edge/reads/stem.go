@@ -140,7 +140,7 @@ func (c *Core) endStem(s *stem, crowded bool) {
 	}
 	for _, l := range c.listeners.of(s) {
 		c.listeners.stopWaiting(l)
-		c.oweWakeUp(l, wire.News{Result: wire.RetryLater}, noFlow)
+		c.oweWakeUp(l, wire.News{Result: wire.RetryLater}, noFlow, false)
 	}
 }
 
