@@ -224,3 +224,86 @@ func TestNothingIsGivenUpThatAReplicaOrAnotherBackupHas(t *testing.T) {
 	a.emptyCaches()
 	a.expectReadingsOf("meters/ --name billing --skip-released", left)
 }
+
+// The operator takes a store for gone that still answers, and whose faults hide intact records from the replicas.
+func TestNothingIsGivenUpOnAReadErrorOrALostIndex(t *testing.T) {
+	a, second := startArchiving(t, t.TempDir), t.TempDir()
+	a.outgrowDisks()
+	a.command([]string{"backup", "--to", second, "--timeout", "50s"})
+	a.must(a.endBackup(syscall.SIGTERM))
+	commit := a.commitsOfReadings()[oldReading]
+	name, _ := hidePiecesOf(a.cluster, second, a.blockOf(commit).First)
+	lacked, _ := catalog.ParsePiece(name)
+	list, _, err := a.Admin.Volumes(a.ctx())
+	a.must(err)
+	var heads, tables, blocks []string
+	for _, v := range list.Proved() {
+		if v.First <= lacked.Last && lacked.First <= v.Last {
+			pages, _ := catalog.ParsePiece(v.Head.Name)
+			pages.Prefix = catalog.PagesPrefix
+			heads, tables = append(heads, v.Head.Name), append(tables, pages.Numbered(0).Name())
+		}
+	}
+	for _, commit := range a.commitsOfReadings()[oldReading/2 : 2*oldReading] {
+		blocks = append(blocks, a.blockOf(commit).Name)
+	}
+	unreadable := func(path string) error { return os.Symlink(filepath.Base(path), path) }
+	missing := func(string) error { return nil }
+	for _, fault := range []struct {
+		objects []string
+		make    func(path string) error
+		said    string
+	}{
+		{slices.Compact(blocks), unreadable, "symbolic links"},
+		{heads, unreadable, "symbolic links"},
+		{heads, missing, "only indexes them"},
+		{tables, missing, "only indexes them"},
+	} {
+		for _, name := range fault.objects {
+			path := filepath.Join(a.to, name)
+			a.must(os.Rename(path, path+".away"), fault.make(path))
+		}
+		a.commandFails([]string{"archive", "give-up", "--force", "--from", second, "--gone", a.to, "--timeout", "50s"}, "is not gone", fault.said)
+		for _, name := range fault.objects {
+			a.must(os.Rename(filepath.Join(a.to, name+".away"), filepath.Join(a.to, name)))
+		}
+	}
+	a.expectReadingsOf("meters/ --name billing", a.readings)
+}
+
+func TestAReplayTellsOfASpanThatIsGivenUpAndCanGoOn(t *testing.T) {
+	for name, keep := range map[string]string{"in the chain": "1h", "before the chain": "1s"} {
+		t.Run(name, func(t *testing.T) {
+			a := startArchiving(t, t.TempDir, "--keep", keep)
+			if a.outgrowDisks(); keep == "1s" {
+				a.awaitPruning()
+			}
+			commits := a.commitsOfReadings()
+			a.must(a.endBackup(syscall.SIGTERM))
+			a.hidePiece(commits[oldReading])
+			a.changeByteOf(a.blockOf(commits[3*oldReading/2]))
+			_, _ = a.verifyBackup(a.to)
+			spans := a.giveUp(a.to)
+			expectReplay := func() {
+				t.Helper()
+				a.command([]string{"backup", "--to", a.to, "--timeout", "50s"})
+				replay := []string{"consume", "meters/", "--from", a.to}
+				if before, err := a.tryCommand(replay...); err == nil || !strings.Contains(err.Error(), "--skip-released") || strings.Count(before, "\n") > oldReading {
+					t.Fatalf("the replay gives %d readings, and ends with %.300s", strings.Count(before, "\n"), fmt.Sprint(err)[max(0, len(fmt.Sprint(err))-300):])
+				}
+				expectReadings(t, "the replay", a.command(append(replay, "--skip-released")), a.outside(spans, commits))
+			}
+			expectReplay()
+			primary, _ := a.roles()
+			givenUpAt, end := vsr.Op(a.status(primary).Op), a.background("backup", "--follow", "--keep", "1s", "--to", a.to)
+			a.eventually("the backup has no state from before", func() error {
+				if a.write(archiveMeters / 4); a.catalogOf(a.to).Chains[0].Bases[0].Op <= givenUpAt {
+					return errors.New("it has")
+				}
+				return nil
+			})
+			a.must(end(syscall.SIGTERM))
+			expectReplay()
+		})
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"corvale.example/harrowgate/internal/archive/volume"
+	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/archived"
 	"corvale.example/harrowgate/internal/replica/broker"
@@ -22,7 +23,7 @@ type Remedy struct {
 
 // Remedy returns that for the chosen ones of a group's proved volumes. It stores volumes as Relistings does.
 func (a *Archive) Remedy(ctx context.Context, proved []archived.Volume, spent wire.Commit, chosen func(archived.Volume) bool) (r Remedy, _ error) {
-	_, found, err := a.survey(ctx, slices.DeleteFunc(slices.Clone(proved), func(v archived.Volume) bool { return !chosen(v) }), spent, true)
+	s, found, err := a.survey(ctx, slices.DeleteFunc(slices.Clone(proved), func(v archived.Volume) bool { return !chosen(v) }), spent, true)
 	if err != nil {
 		return r, err
 	}
@@ -44,6 +45,9 @@ func (a *Archive) Remedy(ctx context.Context, proved []archived.Volume, spent wi
 			r.GiveUps = append(r.GiveUps, archived.GiveUp{Relisting: relisting})
 		}
 		for _, l := range c.lacks {
+			if err := s.confirmNotes(ctx, v.Group, l); err != nil {
+				return r, err
+			}
 			if l.After, err = a.judgedThrough(ctx, left, l.Span, spent); err != nil {
 				return r, fmt.Errorf("reading the entries before the lost ones: %w", err)
 			}
@@ -52,6 +56,23 @@ func (a *Archive) Remedy(ctx context.Context, proved []archived.Volume, spent wi
 		}
 	}
 	return r, nil
+}
+
+// confirmNotes fails if an object with some of a lack's entries was left out on a note, and is not lost: it has been put back, or is only in a cold class.
+// Where the index is lost too, nothing else asks for it.
+func (s *survey) confirmNotes(ctx context.Context, group int, lack Lack) error {
+	for _, name := range s.leftOut {
+		p, _ := catalog.ParsePiece(name)
+		if p.Prefix != catalog.LogPrefix && p.Prefix != catalog.CopyPrefix || p.Group != group || p.Last < lack.First || p.First > lack.Last {
+			continue
+		}
+		if _, err := s.get(ctx, name); err == nil {
+			return fmt.Errorf(`%s is noted as damaged, and is sound; run "harrowgate backup verify" first`, name)
+		} else if !volume.IsDamage(err) {
+			return err
+		}
+	}
+	return nil
 }
 
 // judgedThrough returns the commit number through which the records before some lost entries can be read. An entry's verdicts, which say

@@ -54,6 +54,7 @@ type survey struct {
 	*stock
 	catalog *catalog.Catalog
 	spent   wire.Commit // no number through this one will be read again
+	leftOut []string    // of the listing
 }
 
 // maxSurveys bounds how often a store is listed again, because its volumes led to more damage.
@@ -69,8 +70,9 @@ func (a *Archive) newSurvey(ctx context.Context, spent wire.Commit, damaged []st
 	if err != nil {
 		return nil, err
 	}
-	listed, err := listVolumes(ctx, withoutObjects{a.Store, slices.Concat(found.Archive, all.Unsound, a.Damaged, damaged)})
-	return &survey{a, listed, all, spent}, err
+	damaged = slices.Concat(found.Archive, all.Unsound, a.Damaged, damaged)
+	listed, err := listVolumes(ctx, withoutObjects{a.Store, damaged})
+	return &survey{a, listed, all, spent, damaged}, err
 }
 
 // Lacks returns the spans of some proved volumes that the store lacks. It writes nothing.
@@ -236,25 +238,31 @@ func (s *survey) chainsWith(v *archived.Volume) (chains []*catalog.Chain) {
 }
 
 // ownVolumes returns those from which a replay reads a state's archived entries, as far as the one before a chain's first. They are this store's, where it has them.
-func (a *Archive) ownVolumes(ctx context.Context, proved []archived.Volume, spent wire.Commit, first *vsr.Entry) (own []archived.Volume, _ error) {
+// It also returns what the store lacks of the entries that have since been given up.
+func (a *Archive) ownVolumes(ctx context.Context, proved []archived.Volume, spent wire.Commit, first *vsr.Entry, givenUp archived.Claims) (own []archived.Volume, losses []archived.Loss, _ error) {
 	proved = slices.Clone(proved[:min(len(proved), archived.Search(proved, first.Op-1)+1)])
 	if n := len(proved) - 1; n >= 0 && proved[n].First >= first.Op {
 		proved = proved[:n]
 	} else if n >= 0 && proved[n].Last >= first.Op {
 		proved[n].Last, proved[n].Commit, proved[n].Sum = first.Op-1, first.First()-1, first.Parent
 	}
-	if !slices.ContainsFunc(proved, func(v archived.Volume) bool { return v.Store != a.Store.String() }) {
-		return proved, nil
+	if len(givenUp) == 0 && !slices.ContainsFunc(proved, func(v archived.Volume) bool { return v.Store != a.Store.String() }) {
+		return proved, nil, nil
 	}
 	_, found, err := a.survey(ctx, proved, spent, false)
 	for i, c := range found {
-		if len(c.lacks) > 0 {
+		if slices.ContainsFunc(c.lacks, func(l Lack) bool {
+			return len(archived.Claims{{Group: proved[i].Group, First: l.First, Last: l.Last}}.Without(givenUp...)) > 0
+		}) {
 			own = append(own, proved[i])
 			continue
+		}
+		for _, l := range c.lacks {
+			losses = append(losses, archived.Loss{First: l.First, Last: l.Last, After: l.After, Through: l.Commit})
 		}
 		for _, l := range c.labels {
 			own = append(own, archived.Volume{Label: l, Store: a.Store.String(), Group: proved[i].Group})
 		}
 	}
-	return own, err
+	return own, losses, err
 }

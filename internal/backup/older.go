@@ -9,6 +9,7 @@ import (
 
 	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/archived"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/logread"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -70,7 +71,7 @@ func (b *beginnings) keeper(writer int, r *wire.Record) int {
 func (b *beginnings) unbroken(take func(Batch) error) func(Batch) error {
 	return func(batch Batch) error {
 		batch.Records = slices.DeleteFunc(batch.Records, func(r wire.Record) bool { return b.keeper(batch.Group, &r) != batch.Group })
-		if len(batch.Records) == 0 {
+		if len(batch.Records) == 0 && batch.GivenUp == 0 {
 			return nil
 		}
 		return take(batch)
@@ -85,7 +86,12 @@ func (a *Archive) replayOlder(ctx context.Context, from *beginnings, writer int,
 		keepers = append(keepers, writer)
 	}
 	for _, keeper := range keepers {
+		var ended bool // a record of until or later has come
 		give := func(b Batch) error {
+			if b.GivenUp != 0 && !ended && m.Writer(b.Group, b.GivenUp) == writer {
+				return take(Batch{Group: writer, GivenUp: b.GivenUp})
+			}
+			ended = ended || !until.IsZero() && len(b.Records) > 0 && b.Records[0].Time >= until.UnixNano()
 			b.Records = slices.DeleteFunc(b.Records, func(r wire.Record) bool {
 				return m.Writer(b.Group, r.Commit) != writer || from.keeper(writer, &r) != keeper ||
 					keeper == writer && r.Commit >= from.logged[writer] || !until.IsZero() && r.Time >= until.UnixNano()
@@ -98,6 +104,7 @@ func (a *Archive) replayOlder(ctx context.Context, from *beginnings, writer int,
 		}
 		for holders := []int{keeper}; len(holders) > 0; holders = holders[1:] {
 			holder := holders[0]
+			ended = false
 			known, err := a.replayHeld(ctx, m, from.firsts[holder], max(from.logged[holder], 1)-1, prefix, func(b Batch) error { b.Group = holder; return give(b) })
 			if err != nil {
 				return err
@@ -139,31 +146,34 @@ func (a *Archive) replayHeld(ctx context.Context, m *wire.Map, s stretch, keptTh
 		return give(b)
 	}
 	log, floor := archivedLog{chainLog: chainLog{ctx, a, s.chain}, from: s.from}, keptThrough
+	var losses []archived.Loss // that were given up after this state
 	if archive := state.Archiving(); len(archive.Proved()) > 0 { // the archive has all that lies above the floor
 		first, err := log.Read(s.from, 1)
 		if floor = min(floor, state.Floor()); err == nil {
-			log.volumes, err = a.ownVolumes(ctx, archive.Proved(), archive.Spent, &first[0])
+			log.volumes, losses, err = a.ownVolumes(ctx, archive.Proved(), archive.Spent, &first[0], s.givenUp)
 		}
 		if err != nil {
 			return 0, err
 		}
 	}
-	err = EachKept(state, state.NewReader(log), 0, floor, prefix, giveOwn)
-	last := max(keptThrough, s.inherited)
-	if err != nil || floor >= last {
+	if err := state.MakeHoles(losses); err != nil {
+		return 0, err
+	}
+	teller, last := holeTeller{state.Holes(), giveOwn}, max(keptThrough, s.inherited)
+	if err = EachKept(state, state.NewReader(log), 0, floor, prefix, teller.take); err == nil && floor < last {
+		for batch, failure := range Records(state, log.entriesAfter(floor), prefix) {
+			if err = failure; err == nil && batch.Entry.Last > floor && batch.Entry.Last <= last {
+				err = teller.take(batch)
+			}
+			if err != nil || batch.Entry.Last > last {
+				break
+			}
+		}
+	}
+	if err != nil {
 		return groups, err
 	}
-	for batch, err := range Records(state, log.entriesAfter(floor), prefix) {
-		if err != nil || batch.Entry.Last > last {
-			return groups, err
-		} else if batch.Entry.Last <= floor {
-			continue
-		}
-		if err := giveOwn(batch); err != nil {
-			return groups, err
-		}
-	}
-	return groups, nil
+	return groups, teller.tellBefore(last)
 }
 
 // EachKept gives the records of a prefix, after one commit number and through another, that were copied to later

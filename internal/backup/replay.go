@@ -14,6 +14,7 @@ import (
 	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica"
+	"corvale.example/harrowgate/internal/replica/archived"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -24,6 +25,8 @@ type Batch struct {
 	View    wire.ViewID
 	Entry   vsr.Header
 	Records []wire.Record // of which each that has an expiry has Expires set
+	// GivenUp is set in a batch that stands for records which are lost for good. They follow the earlier batches', through this commit number.
+	GivenUp wire.Commit
 }
 
 // Records turns consecutive entries into their records of a prefix, whether or not those have been released since.
@@ -152,7 +155,7 @@ func (a *Archive) replay(ctx context.Context, all *catalog.Catalog, prefix strin
 		}
 	}
 	for _, s := range stretches { // a parent's come before its child's
-		if s == from.firsts[s.chain.Group] {
+		if first := from.firsts[s.chain.Group]; s.chain == first.chain {
 			if err := a.replayOlder(ctx, from, s.chain.Group, prefix, until, take); err != nil {
 				return err
 			}
@@ -169,6 +172,9 @@ type stretch struct {
 	chain         *catalog.Chain
 	from, through vsr.Op
 	inherited     wire.Commit // the records through this number are its parent's
+	// givenUp is the group's. If it has any of these entries, no state can be made by applying those, so the last copy of the log gives one.
+	givenUp  archived.Claims
+	lastCopy *catalog.Chain
 }
 
 func (a *Archive) findStretches(ctx context.Context, all *catalog.Catalog, group int, since, until time.Time) ([]stretch, error) {
@@ -188,6 +194,7 @@ func (a *Archive) findStretches(ctx context.Context, all *catalog.Catalog, group
 			continue
 		}
 		if s, found, err := a.findStart(ctx, all, chains[0], since, until); err != nil || found {
+			s.givenUp, s.lastCopy = all.Groups[group].GivenUp, last
 			return s.goingOnIn(chains[1:]), err
 		}
 	}
@@ -222,7 +229,7 @@ func (s stretch) goingOnIn(later []*catalog.Chain) (all []stretch) {
 		if s.through = next.First - 1; s.from <= s.through {
 			all = append(all, s)
 		}
-		s = stretch{next, max(s.from, next.First), next.Head, s.inherited}
+		s.chain, s.from, s.through = next, max(s.from, next.First), next.Head
 	}
 	return append(all, s)
 }
@@ -243,13 +250,17 @@ func (a *Archive) beginsBefore(ctx context.Context, s stretch, since time.Time) 
 }
 
 func (a *Archive) replayStretch(ctx context.Context, s stretch, prefix string, since, until time.Time, take func(Batch) error) error {
+	givenUp, stated := s.givenUp.Within(archived.Claim{Group: s.chain.Group, First: s.from, Last: s.through}), s.chain
+	if len(givenUp) > 0 {
+		stated = s.lastCopy
+	}
 	var base catalog.Base
-	for _, b := range s.chain.Bases { // the newest spares the most applying
+	for _, b := range stated.Bases { // the newest spares the most applying
 		if !b.From.IsZero() {
 			base = b
 		}
 	}
-	state, err := a.stateAt(ctx, s.chain, base)
+	state, err := a.stateAt(ctx, stated, base)
 	if err != nil {
 		return err
 	}
@@ -258,11 +269,18 @@ func (a *Archive) replayStretch(ctx context.Context, s stretch, prefix string, s
 	var undated bool        // records of format 1 have come, and no time since
 	entries := a.Entries(ctx, s.chain, min(s.from, base.Op+1))
 	// The state must apply all that follows it. And where the date falls, any entry may be the one that begins or ends the time.
-	if prefix != "" && s.from <= base.Op && (len(s.chain.Rises) <= 1 || since.IsZero() && until.IsZero()) {
+	if len(givenUp) > 0 {
+		entries = a.entriesPast(ctx, s.chain, min(s.from, base.Op+1), givenUp.Before(base.Op+1))
+	} else if prefix != "" && s.from <= base.Op && (len(s.chain.Rises) <= 1 || since.IsZero() && until.IsZero()) {
 		entries = a.entriesOf(ctx, s.chain, s.from, base.Op, prefix, state)
 	}
+	previous := s.from - 1
 	for batch, err := range Records(state, entries, prefix) {
 		date, dated := s.chain.Leads.Date(&batch.Entry)
+		if len(givenUp) > 0 && batch.Entry.Op > previous+1 && (begun || !dated || !date.Before(since)) {
+			err = take(Batch{Group: s.chain.Group, GivenUp: batch.Entry.First() - 1})
+		}
+		previous = batch.Entry.Op
 		ended := dated && !until.IsZero() && !date.Before(until)
 		if err == nil && undated && dated && (ended || !begun && !date.Before(since)) {
 			return fmt.Errorf("the records from before %s have no times, since release 0.1.0 stored them; give a later --since, or none and a later --until", date.Format(catalog.TimeLayout))

@@ -81,6 +81,10 @@ func (c *Copier) noteClaims(t *term, pulse *admin.Pulse) archived.Needs {
 			c.w.losses.suspect()
 			t.changes++
 		}
+		if g := &all.Groups[c.group]; !slices.Equal(g.GivenUp, pulse.GivenUp) {
+			g.GivenUp = pulse.GivenUp
+			t.changes++
+		}
 		unknown := all.Bind(c.group, own.Proved...)
 		if unknown { // as after the store was set back
 			c.w.losses.suspect()

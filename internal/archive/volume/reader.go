@@ -48,7 +48,7 @@ func (r Reader) from(reached func(*Span) bool) ([]Row, error) {
 	}
 	page, err := r.Load(Part{Kind: KindTable, Ref: pages[0].Ref})
 	if IsDamage(err) {
-		return nil, &TableError{min(r.Commit, Reach(pages, err)), err}
+		return nil, &TableError{min(r.Commit, Reach(pages, err)), pages[0].Last, err}
 	} else if err != nil {
 		return nil, err
 	}
@@ -61,6 +61,7 @@ func (r Reader) from(reached func(*Span) bool) ([]Row, error) {
 // A TableError says that the entries through a commit number cannot be found, since their page of the table is missing or damaged.
 type TableError struct {
 	Through wire.Commit
+	Last    vsr.Op // of that one page
 	error
 }
 

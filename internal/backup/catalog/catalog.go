@@ -76,6 +76,8 @@ type Group struct {
 	// Archived are those that replicas have read from volumes, in any store.
 	Bound    archived.Claims `json:"bound,omitempty"`
 	Archived archived.Claims `json:"archived,omitempty"`
+	// GivenUp is its archived.List.GivenUp, which an older base's state does not know.
+	GivenUp archived.Claims `json:"given_up,omitempty"`
 }
 
 // ReserveRevoked is ReserveFacts for a signed list of revocations.

@@ -26,7 +26,7 @@ func (f *follower) printBackup(cmd *cobra.Command, prefix string) (err error) {
 		return errors.New("--from does not give the audit trail; read it from the cluster, or from a restored one")
 	}
 	cmd.Flags().Visit(func(flag *pflag.Flag) {
-		if !slices.Contains([]string{"from", "key", "since", "until", "limit", "json", "dir"}, flag.Name) {
+		if !slices.Contains([]string{"from", "key", "since", "until", "limit", "json", "skip-released", "dir"}, flag.Name) {
 			err = fmt.Errorf("--from reads a backup, and does not go with --%s", flag.Name)
 		}
 	})
@@ -35,7 +35,18 @@ func (f *follower) printBackup(cmd *cobra.Command, prefix string) (err error) {
 		return err
 	}
 	out := NewLogPrinter(cmd, f.json, f.limit)
-	if err = archive.Replay(cmd.Context(), prefix, f.cfg.Since, f.span.until, out.Print); errors.Is(err, errEnough) {
+	take := func(b backup.Batch) error {
+		if b.GivenUp == 0 {
+			return out.Print(b)
+		}
+		lost := fmt.Errorf("the next records of group %d, through commit %d, were lost from the archive and given up", b.Group, b.GivenUp)
+		if !f.cfg.SkipReleased {
+			return adviseSkipping(lost)
+		}
+		fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate:", lost)
+		return nil
+	}
+	if err = archive.Replay(cmd.Context(), prefix, f.cfg.Since, f.span.until, take); errors.Is(err, errEnough) {
 		err = nil
 	}
 	return errors.Join(err, out.Flush())

@@ -96,9 +96,6 @@ func writeLostSpans(w io.Writer, store bucket.Store, spans []lostSpan, remedies 
 	}
 }
 
-// gonePatience is how long a store that is called gone may answer no replica before it is asked no more. Each question may take seconds.
-const gonePatience = 10 * time.Second
-
 // findRemedy fails unless all that it would give up is lost by the replicas' word too, and no following backup says that it has a copy.
 func findRemedy(ctx context.Context, op *cli.Operator, group int, from *backup.Archive, gone string) (r groupRemedy, _ error) {
 	client, isHere := op.Groups[group], func(store string) bool { return archived.SameStore(store, from.Store.String()) }
@@ -123,24 +120,12 @@ func findRemedy(ctx context.Context, op *cli.Operator, group int, from *backup.A
 			return r, fmt.Errorf(`the backup to %q has every archived record, as far as it knows; run "harrowgate archive switch" with that URL, or "backup verify" if that fails`, b.To)
 		}
 	}
-	var silence time.Duration
-	for _, l := range r.Lacks {
-		isGone := !isHere(list.Proved()[archived.Search(list.Proved(), l.Last)].Store)
-		if isGone && silence > gonePatience {
-			continue
-		}
-		began := time.Now()
-		reached, err := client.ConfirmLost(ctx, l.First, l.Last, isGone)
-		switch {
-		case err != nil:
-			return r, err
-		case !reached:
-			silence += time.Since(began)
-		case isGone:
-			silence = 0
-		}
+	check := client.CheckLosses()
+	for i := 0; i < len(r.Lacks) && err == nil; i++ {
+		l := r.Lacks[i]
+		err = check.Confirm(ctx, l.First, l.Last, !isHere(list.Proved()[archived.Search(list.Proved(), l.Last)].Store))
 	}
-	return r, nil
+	return r, err
 }
 
 // damagedObjects names those that the replicas' readers have met.

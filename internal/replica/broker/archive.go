@@ -10,6 +10,7 @@ import (
 	"corvale.example/harrowgate/internal/replica/archived"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
 	"corvale.example/harrowgate/internal/replica/directory"
+	"corvale.example/harrowgate/internal/replica/logread"
 )
 
 // This file joins package archived to the rest of the state.
@@ -142,6 +143,17 @@ func (b *Broker) giveUpArchived(a Archiving) error {
 	}
 	return err
 }
+
+// MakeHoles is for a state that no replica runs. It has readers told that the records of some entries are lost.
+func (b *Broker) MakeHoles(losses []archived.Loss) error {
+	if len(losses) == 0 {
+		return nil
+	}
+	return b.topicLog.MakeHoles(losses, 0)
+}
+
+// Holes returns the spans that are given up, and that some reader has yet to pass.
+func (b *Broker) Holes() logread.Holes { return b.topicLog.View().Discards.Holes }
 
 // followFloor ends an entry: it drops the volumes that are of no more use.
 func (b *Broker) followFloor() {

@@ -9,6 +9,7 @@ import (
 	"corvale.example/harrowgate/internal/archive/blocks"
 	"corvale.example/harrowgate/internal/archive/volume"
 	"corvale.example/harrowgate/internal/backup/bucket"
+	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/replica/archived"
@@ -16,7 +17,7 @@ import (
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
-// mostTries bounds the blocks that one TryEntries asks for, so that it answers in time.
+// mostTries bounds the blocks that one TryEntries asks for.
 const mostTries = 8
 
 func (b backend) TryEntries(ctx context.Context, first, last vsr.Op) (admin.Tried, error) {
@@ -26,35 +27,57 @@ func (b backend) TryEntries(ctx context.Context, first, last vsr.Op) (admin.Trie
 	if at == len(volumes) || volumes[at].First > first {
 		return admin.Tried{}, fmt.Errorf("%w: it does not have entry %d in the archive", admin.ErrNotFound, first)
 	}
-	isLost := func(err error) bool {
-		return volume.IsDamage(err) || errors.Is(err, bucket.ErrDenied) // the operator's own keys have shown which
-	}
-	r, err := volume.Open((&stores{life: ctx}).direct(volumes[at].Store), &volumes[at].Label)
+	ctx, cancel := context.WithTimeout(ctx, admin.TryTime)
+	defer cancel()
+	v := &volumes[at]
+	source, reached := (&stores{life: ctx}).direct(v.Store), make(chan bool, 1)
+	go func() { // beside the others, which may hang
+		_, err := source(catalog.Name, 0, 1)
+		reached <- err == nil
+	}()
+	r, err := volume.Open(source, &v.Label)
 	var rows []volume.Row
 	if err == nil {
 		rows, err = r.RowsFrom(first)
 	}
-	if isLost(err) { // nothing says where the next block begins, but the last may be on a sound page
-		return admin.Tried{Next: max(first+1, min(last, volumes[at].Last))}, nil
-	} else if err != nil {
-		return admin.Tried{}, operatorError(err)
+	tried := admin.Tried{Next: v.Last + 1}
+	switch page, ofTable := errors.AsType[*volume.TableError](err); {
+	case err == nil:
+		tried = tryBlocks(r, rows, first, last)
+	case ofTable:
+		tried.Next, tried.Hidden = page.Last+1, fmt.Sprint(err, "; that object only indexes them")
+	case volume.IsDamage(err) || errors.Is(err, bucket.ErrDenied):
+		tried.Hidden = fmt.Sprint(err, "; that object only indexes them")
+	default:
+		tried.Failure = err.Error()
 	}
-	tries, missing := 0, ""
-	for _, row := range rows {
-		if first > last || tries == mostTries {
-			break
+	tried.Reached = r.Head != nil || <-reached
+	return tried, nil
+}
+
+// tryBlocks reads the first few of some rows, for as long as they are lost.
+func tryBlocks(r volume.Reader, rows []volume.Row, first, last vsr.Op) admin.Tried {
+	tried, tries, missing := admin.Tried{Next: first}, 0, ""
+	for ; len(rows) > 0 && tried.Next <= last && tries < mostTries; tried.Next, rows = rows[0].Last+1, rows[1:] {
+		if rows[0].Name == missing {
+			continue
 		}
-		if row.Name != missing {
-			tries++
-			if _, err = r.Entries(row); !isLost(err) {
-				return admin.Tried{Next: first, Readable: err == nil}, operatorError(err)
-			} else if !errors.Is(err, blocks.ErrDamaged) {
-				missing = row.Name
-			}
+		tries++
+		switch _, err := r.Entries(rows[0]); {
+		case errors.Is(err, blocks.ErrDamaged):
+		case errors.Is(err, blocks.ErrMissing):
+			missing = rows[0].Name
+		case errors.Is(err, bucket.ErrDenied):
+			missing, tried.Hidden = rows[0].Name, err.Error()
+		case err != nil && tries == 1:
+			tried.Failure = err.Error()
+			return tried
+		default: // the next call tells of any error
+			tried.Readable = err == nil
+			return tried
 		}
-		first = row.Last + 1
 	}
-	return admin.Tried{Next: first}, nil
+	return tried
 }
 
 func (b backend) GiveUp(ctx context.Context, encoded []byte) error {
