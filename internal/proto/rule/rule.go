@@ -266,7 +266,9 @@ const (
 
 	// The archive.
 
-	ArchiveHoles Rule = 8 // an operator can give up archived entries that the store has lost, and readers are told of just those records
+	ArchiveHoles  Rule = 8 // an operator can give up archived entries that the store has lost, and readers are told of just those records
+	LockedVolumes Rule = 8 // the key in a volume's label is locked with a secret that edges give, and that no data folder has
+	MoreDiscards  Rule = 8 // sixteen times as many discards are remembered, since an archive holds the floor back
 
 	// Splits, and names with two roles.
 

@@ -28,14 +28,12 @@ func TestADiscardIsNotRefusedForTheNumberOfEarlierOnes(t *testing.T) {
 	p := newPrimary2(nil)
 	p.head.Format = uint8(wire.LatestFormat)
 	p.put(t, "unread")
-	var shown error
-	for i := 0; i < 1100 && shown == nil; i++ {
+	for i := range 1100 {
 		prefix := fmt.Sprint("junk/", i, "/")
 		p.put(t, prefix)
 		p.commitEntry(p.operatorNow(AppendDropTopics(nil, prefix, true)))
 		if _, last := p.fetchAll(t, wire.Fetch{Prefix: []byte(prefix)}); !last.Released {
-			shown = fmt.Errorf("after %d discards, the next changes nothing", i)
+			t.Fatalf("after %d discards, the next changes nothing", i)
 		}
 	}
-	knownbug.Expect(t, shown)
 }

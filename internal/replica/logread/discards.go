@@ -3,6 +3,8 @@ package logread
 import (
 	"math"
 	"slices"
+	"sort"
+	"strings"
 
 	"corvale.example/harrowgate/internal/base/prefixes"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -25,12 +27,14 @@ type Discards struct {
 	Holes    Holes
 	byPrefix prefixes.Map[wire.Commit]
 	lists    prefixes.Map[[]Discard]
+	sorted   []Discard   // by prefix
 	through  wire.Commit // the highest of them
 }
 
 // With returns other discards, and the same holes. It keeps the list.
 func (s *Discards) With(list []Discard) Discards {
 	next := Discards{List: list, Holes: s.Holes}
+	next.sorted = slices.SortedFunc(slices.Values(list), func(a, b Discard) int { return strings.Compare(a.Prefix, b.Prefix) })
 	for _, d := range list {
 		next.byPrefix.Put(d.Prefix, max(d.Through, next.byPrefix.Get([]byte(d.Prefix))))
 		next.lists.Put(d.Prefix, append(next.lists.Get([]byte(d.Prefix)), d))
@@ -65,10 +69,15 @@ func (s *Discards) ReachBetween(prefix []byte, after, by wire.Commit) wire.Commi
 
 // listedBetween is ReachBetween without the holes.
 func (s *Discards) listedBetween(prefix []byte, after, by wire.Commit) (through wire.Commit) {
-	for _, d := range s.List {
-		if n := min(len(prefix), len(d.Prefix)); d.Prefix[:n] == string(prefix[:n]) && after < d.Moment && d.Moment <= by {
-			through = max(through, d.Through)
+	take := func(list []Discard) {
+		for i := range list {
+			if d := &list[i]; after < d.Moment && d.Moment <= by {
+				through = max(through, d.Through)
+			}
 		}
 	}
+	s.lists.Each(prefix, take)
+	longer := s.sorted[sort.Search(len(s.sorted), func(i int) bool { return s.sorted[i].Prefix > string(prefix) }):]
+	take(longer[:sort.Search(len(longer), func(i int) bool { return !strings.HasPrefix(longer[i].Prefix, string(prefix)) })])
 	return through
 }

@@ -18,8 +18,13 @@ import (
 // of the same name may begin again at offset 0. So the discard is remembered, and
 // readers pass over its records, until the floor and the sweep have both gone past it.
 
-// maxDiscards bounds the discards that are remembered at once.
-const maxDiscards = 1024
+// maxDiscards bounds the discards that are remembered at once. An archive may hold the floor back for a month.
+func (st *State) maxDiscards() int {
+	if st.entry.Format.Has(rule.MoreDiscards) {
+		return 16 << 10
+	}
+	return 1 << 10
+}
 
 // ErrTooManyDiscards is why a discard changed nothing.
 var ErrTooManyDiscards = errors.New("the log still holds the records of too many earlier discards; discard a wider prefix that takes them in, or wait until the log has moved on")
@@ -32,12 +37,12 @@ func (st *State) discard(prefix string) error {
 	}
 	// An earlier discard that this one takes in still says when its records were lost, so it stays while there is room.
 	others := slices.Clone(st.discards.List)
-	if !st.entry.Format.Has(rule.DatedLosses) || len(others) == maxDiscards {
+	if !st.entry.Format.Has(rule.DatedLosses) || len(others) == st.maxDiscards() {
 		others = slices.DeleteFunc(others, func(old logread.Discard) bool {
 			return old.Through <= d.Through && hasPrefix([]byte(old.Prefix), prefix)
 		})
 	}
-	if len(others) == maxDiscards {
+	if len(others) == st.maxDiscards() {
 		return ErrTooManyDiscards
 	}
 	if d.Moment = d.At; st.entry.Format.Has(rule.DatedLosses) {
@@ -94,7 +99,7 @@ var DiscardsSection = checkpoint.Section[*State]{
 	},
 	Load: func(st *State, d *flat.Decoder) {
 		var list []logread.Discard
-		for range d.List("discards", maxDiscards) {
+		for range d.List("discards", uint64(st.maxDiscards())) {
 			v := logread.Discard{Prefix: string(checkpoint.Text(d)), Through: wire.Commit(d.Uint()), At: wire.Commit(d.Uint())}
 			if v.Moment = v.At; st.entry.Format.Has(rule.DatedLosses) {
 				v.Moment = wire.Commit(d.Uint())
