@@ -16,7 +16,7 @@ A time may be offered only if the log is known to have come to it. The catalog t
 
 `Chain.Reached` is the one rule. It has the times up to the last entry, without those that the clocks were lately set forward over, and the times that went by before a fall, without those after a leap into which the date fell back.
 
-Three cases look like right clocks, and remain. Clocks that were fast for longer than their error cannot be told from right clocks that were set back, so `restore` takes the first occurrence and says that there may have been another. And clocks that start fast after an outage of all nodes look like a long outage until they are corrected. Likewise, clocks that go fast a second time, over the dates that they showed before, look like slow clocks being corrected.
+Three cases look like right clocks, and remain. Clocks that were fast for longer than their error cannot be told from right clocks that were set back, so `restore` takes the first occurrence and says that there may have been another. And clocks that start fast after an outage of all nodes look like a long outage until they are corrected. Likewise, clocks that go fast a second time, over the dates that they showed before, look like slow clocks being corrected. The times that those two leap over are [now refused too](bugs/fast-clocks-passed-for-an-outage.md).
 
 ## The date of a seam
 

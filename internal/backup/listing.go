@@ -122,7 +122,29 @@ func (a *Archive) findLost(ctx context.Context, before *catalog.Catalog, read ..
 		return nil, nil, err
 	}
 	still, err := owedBy(after) // the rest may have been pruned meanwhile
-	return found, owed.Within(still...).Without(found.sound()...), err
+	owed = owed.Within(still...)
+	lost := owed.Without(found.sound()...)
+	for group := range min(len(read), len(before.Groups)) {
+		lost = lost.With(a.lostCopies(before, group, read[group], found).Within(owed...)...)
+	}
+	return found, lost, err
+}
+
+// lostCopies returns the entries that a group reads from other stores, and of which this one has lost its own volumes.
+// After a salvage the volumes of two histories have the same ops, so it counts only those of the group's present one.
+func (a *Archive) lostCopies(all *catalog.Catalog, group int, read reading, found *stock) archived.Claims {
+	var elsewhere, sound archived.Claims
+	for _, v := range read.volumes {
+		if !archived.SameStore(v.Store, a.Store.String()) {
+			elsewhere = append(elsewhere, archived.Claim{Group: v.Group, First: v.First, Last: v.Last})
+		}
+	}
+	for _, own := range found.volumes {
+		if history, known := all.HistoryOf(own.Chain); !known || all.Newest(group) != nil && history == all.Newest(group).History {
+			sound = append(sound, own.has...)
+		}
+	}
+	return elsewhere.With().Within(all.BoundFor(group)...).Without(sound.With()...)
 }
 
 // stockOf lists the store, and follows the volumes of some entries.

@@ -8,6 +8,7 @@ import (
 
 	"corvale.example/harrowgate/internal/backup"
 	"corvale.example/harrowgate/internal/backup/catalog"
+	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -161,5 +162,68 @@ func TestALostTimeLastsFromTheSurvivorToTheFirstPrimary(t *testing.T) {
 		if got, err := d.restored(plan(r.date)); err != nil || got != r.op {
 			t.Errorf("with first clocks wrong by %v it restores entry %d, want %d: %v", wrong, got, r.op, err)
 		}
+	}
+}
+
+// Clocks that are fast from a start on look like a long outage, and clocks that go fast again like the correction of slow ones.
+func TestNoTimeIsOfferedThatFastClocksMayHaveLeaptOver(t *testing.T) {
+	for name, story := range map[string]func(*datedWorld) (leaptOver time.Time){
+		"after an outage of all nodes": func(d *datedWorld) time.Time {
+			d.idle(time.Minute)
+			real := d.real
+			d.setClocks(time.Hour - wire.ClockJump)
+			d.real = d.real.Add(wire.ClockJump)
+			d.run(4)
+			return real.Add(time.Minute)
+		},
+		"for a second time": func(d *datedWorld) time.Time {
+			wrongFor(d, time.Hour)
+			d.run(4)
+			d.setClocks(2 * time.Hour)
+			d.run(4)
+			return d.real.Add(time.Minute)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDatedWorld(t, 0)
+			d.run(8)
+			d.expectRefused(story(d))
+			all := d.writer.Catalog()
+			if got, err := d.restored(all.Plans(d.records[7].date)); err != nil || got != d.records[7].op || !all.Gap(0).From.IsZero() {
+				t.Errorf("a restore of the time before ends at entry %d, and the gap is %v: %v", got, all.Gap(0), err)
+			}
+		})
+	}
+}
+
+func TestNoRestoreTakesTheReplacedHistoryThatAnOlderProcessWentBackTo(t *testing.T) {
+	w := newWorld(t, 1)
+	w.groups, w.store.changed = w.groups[:1], nil
+	w.writer = w.newWriter(w.store, backup.Settings{Roots: 1})
+	g := w.groups[0]
+	copier := w.writer.Copier(0, g, true)
+	goOn := func(h *history) (last time.Time) {
+		g.history = h
+		for range 3 {
+			w.now = w.now.Add(time.Second)
+			if g.write(0); runTasks(copier, copier.DueBase) != nil {
+				t.Fatal("a round fails")
+			}
+		}
+		return w.writer.Catalog().Newest(0).Through
+	}
+	old := g.history
+	goOn(old)
+	g.salvage(g.head())
+	g.id = config.NextHistory(old.id)
+	salvaged := g.history
+	end := goOn(salvaged)
+	dead := goOn(old)
+	all := w.writer.Catalog()
+	if plan, ok := all.Follow(0, 0); !ok || plan.Chain.History != salvaged.id {
+		t.Errorf("a standby follows %+v", plan.Chain)
+	}
+	if _, err := all.Plans(dead); err == nil || all.Times().Has(dead) || !all.Times().Has(end) {
+		t.Errorf("it offers %v, where the history ends at %v: %v", all.Times(), end, err)
 	}
 }

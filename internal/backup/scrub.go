@@ -11,55 +11,93 @@ import (
 	"corvale.example/harrowgate/internal/backup/catalog"
 )
 
-// One Scrub ends after so many bytes or so much time, since reading a store can be slow and cost money.
+// Each of a Scrub's two passes ends after so many bytes or so much time, since reading a store can be slow and cost money.
 const (
 	scrubBytes = 64 << 20
 	scrubTime  = 5 * time.Second
 )
 
-// Scrub reads the next objects that the newest restore needs, and lists those with wrong checksums or in a cold class in the catalog.
-// FindMissing takes them for missing. It passes over any that the store does not hand out.
+// Scrub reads the next objects that the newest restore needs, and the next of all others. It lists those with wrong checksums or in a cold class in the catalog.
+// FindMissing and ListArchive take them for missing. It passes over any that the store does not hand out.
 func (w *Writer) Scrub(ctx context.Context) error {
 	t, err := w.open(ctx)
 	if err != nil {
 		return err
 	}
-	reading, cancel := context.WithTimeout(ctx, scrubTime)
+	all, seen := w.Catalog(), map[string]bool{}
+	newest, scrubbed, err := w.scrub(ctx, w.needed(ctx, all), seen)
+	if err != nil {
+		return err
+	}
+	others, swept, err := w.scrub(ctx, w.everyObject(ctx, all.Swept), seen)
+	if err != nil {
+		return err
+	}
+	checking, cancel := context.WithTimeout(ctx, scrubTime)
 	defer cancel()
-	all, read := w.Catalog(), 0
-	check := func(name string) (sound, damaged bool) {
-		stored, err := w.store.Get(reading, name)
-		if read += len(stored); err == nil {
-			_, err = bucket.Unseal(name, stored)
-		}
-		return err == nil || errors.Is(err, bucket.ErrLocked), isUnsound(err)
-	}
-	var found []string
-	var stoppedAt string
-	for name, err := range w.needed(ctx, all) {
-		if err != nil {
-			return err
-		}
-		if _, damaged := check(name); damaged {
-			found = append(found, name)
-		}
-		if read >= scrubBytes || reading.Err() != nil {
-			stoppedAt = name
-			break
-		}
-	}
 	unsound := slices.DeleteFunc(slices.Clone(all.Unsound), func(name string) bool {
-		if slices.Contains(found, name) || all.Keeper().IsGarbage(name) {
+		if slices.Contains(newest, name) || slices.Contains(others, name) || all.Keeper().IsGarbage(name) {
 			return true
 		}
-		putBack, _ := check(name)
-		return putBack
+		_, err := w.checkObject(checking, name)
+		return err == nil
 	})
-	unsound = append(unsound, found...)
-	if unsound = unsound[max(0, len(unsound)-maxDamage):]; stoppedAt != all.Scrubbed || !slices.Equal(unsound, all.Unsound) {
-		t.change(func(c *catalog.Catalog) { c.Scrubbed, c.Unsound = stoppedAt, unsound })
+	// The older objects may all be in a cold class, and must not push out what is known of the newest.
+	unsound = slices.Concat(others[:min(len(others), max(0, maxDamage-len(unsound)-len(newest)))], unsound, newest)
+	unsound = unsound[max(0, len(unsound)-maxDamage):]
+	if news := !slices.Equal(slices.Sorted(slices.Values(unsound)), slices.Sorted(slices.Values(all.Unsound))); news || scrubbed != all.Scrubbed || swept != all.Swept {
+		t.change(func(c *catalog.Catalog) { c.Scrubbed, c.Swept, c.Unsound = scrubbed, swept, unsound })
+		if news {
+			defer w.losses.suspect() // once the catalog has them
+		}
 	}
 	return t.save(ctx)
+}
+
+// scrub reads some of the objects that it has not seen. It returns the unsound ones, and the last that it read if it has not come to the end.
+func (w *Writer) scrub(ctx context.Context, names iter.Seq2[string, error], seen map[string]bool) (unsound []string, stoppedAt string, _ error) {
+	reading, cancel := context.WithTimeout(ctx, scrubTime)
+	defer cancel()
+	read := 0
+	for name, err := range names {
+		if err != nil {
+			return nil, "", err
+		} else if seen[name] {
+			continue
+		}
+		size, err := w.checkObject(reading, name)
+		if seen[name] = true; isUnsound(err) {
+			unsound = append(unsound, name)
+		}
+		if read += size; read >= scrubBytes || reading.Err() != nil {
+			return unsound, name, nil
+		}
+	}
+	return unsound, "", nil
+}
+
+func (w *Writer) checkObject(ctx context.Context, name string) (size int, _ error) {
+	stored, err := w.store.Get(ctx, name)
+	if err == nil {
+		_, err = bucket.Unseal(name, stored)
+	}
+	if errors.Is(err, bucket.ErrLocked) {
+		err = nil
+	}
+	return len(stored), err
+}
+
+// everyObject gives in order those with entries, pages or checkpoints, after one.
+func (w *Writer) everyObject(ctx context.Context, after string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		for _, prefix := range slices.Sorted(slices.Values(append([]string{catalog.StatePrefix}, catalog.PiecePrefixes...))) {
+			for name, err := range w.store.List(ctx, prefix, after) {
+				if !yield(name, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
 }
 
 // needed gives in order the objects that the newest restore needs, after Catalog.Scrubbed.

@@ -16,6 +16,7 @@ import (
 	"corvale.example/harrowgate/internal/backup"
 	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/backup/catalog"
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/archived"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -27,6 +28,8 @@ type second struct {
 	key    *age.X25519Identity
 	writer *backup.Writer
 	copier *backup.Copier
+	// volumes is for its Settings.
+	volumes func(context.Context, int) (archived.List, wire.Commit, error)
 }
 
 type renamed struct{ *memory }
@@ -57,7 +60,7 @@ func (s *second) must(err error) {
 // follow runs the second backup's tasks, in a new process if there is none.
 func (s *second) follow(copies bool) {
 	if s.writer == nil {
-		s.writer = s.w.newWriter(renamed{s.store}, backup.Settings{Roots: 1, Keep: 10 * time.Second, Recipients: []string{s.key.Recipient().String()}})
+		s.writer = s.w.newWriter(renamed{s.store}, backup.Settings{Roots: 1, Keep: 10 * time.Second, Recipients: []string{s.key.Recipient().String()}, Volumes: s.volumes})
 		s.writer.SetPieceBytes(4100)
 		s.writer.SetShape(volume.Shape{Block: 1100, Leaf: 100, Object: 1000, Fanout: 3})
 		s.copier = s.writer.Copier(0, s.metered, true)
@@ -324,5 +327,35 @@ func TestAnotherBackupAtTheArchivesURLOffersNoVolume(t *testing.T) {
 		if offered := len(s.list().All()) > 0; offered != own || own == strings.Contains(s.report.Trouble, "not the backup") {
 			t.Errorf("it is the archive: %v, and has offered volumes: %v, and reports %q", own, offered, s.report.Trouble)
 		}
+	}
+}
+
+func TestASecondBackupTakesNoVolumeOfAnotherHistoryForOneThatItHasLost(t *testing.T) {
+	s := newSecond(t, 1)
+	s.volumes = func(context.Context, int) (archived.List, wire.Commit, error) { return s.list(), 0, nil }
+	for range 12 {
+		s.advance()
+		s.follow(true)
+	}
+	old := s.writer.Catalog().Newest(0).Number
+	s.history = s.branch(s.head()) // whose entries have the same ops
+	for range 12 {
+		s.advance()
+		s.follow(true)
+	}
+	if _, whole, err := s.writer.ListArchive(t.Context()); !whole || err != nil || s.writer.Catalog().Chain(old) != nil {
+		t.Fatalf("the store is whole: %v, and has the chains %+v: %v", whole, s.writer.Catalog().Chains, err)
+	}
+	lost := s.list().Proved()[1].First
+	maps.DeleteFunc(s.store.objects, func(name string, _ []byte) bool {
+		p, _ := catalog.ParsePiece(name)
+		return p.Prefix == catalog.VolumePrefix && p.Chain != old && p.First <= lost && lost <= p.Last
+	})
+	if _, whole, err := s.writer.ListArchive(t.Context()); whole || err != nil {
+		t.Fatalf("it is called whole without the volume of entry %d: %v", lost, err)
+	}
+	s.follow(true)
+	if _, whole, err := s.writer.ListArchive(t.Context()); !whole || err != nil {
+		t.Errorf("it has not copied that volume again: %v", err)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"corvale.example/harrowgate/internal/archive/blocks"
+	"corvale.example/harrowgate/internal/base/vfs"
 )
 
 // MaxObject bounds an object's size, stored and unpacked.
@@ -35,6 +36,12 @@ var (
 	ErrRefused = errors.New("the store refuses it for now")
 )
 
+// errFull says that an S3 server has no room for an object.
+var errFull = errors.New("the store is full")
+
+// IsFull reports whether an error says that a store has no room, or that its quota is used up.
+func IsFull(err error) bool { return errors.Is(err, errFull) || vfs.IsNoSpace(err) }
+
 // A Store has objects, whose names are paths with slashes. It is safe for concurrent use.
 //
 // Every call ends when its context does, or when it makes no progress. A call that has failed may still take effect, at any later time.
@@ -57,6 +64,21 @@ type Store interface {
 	Delete(ctx context.Context, name string) error
 	// String is a URL that Open takes. It has no secret.
 	String() string
+}
+
+// GetArchived is GetRange, but calls an object missing or denied only if the store hands out a witness, which every backup has.
+// A file system that is not mounted lacks every object, and wrong keys are denied every one. That says nothing of any object.
+func GetArchived(ctx context.Context, store Store, witness, name string, offset, length int) ([]byte, error) {
+	data, err := store.GetRange(ctx, name, offset, length)
+	if !errors.Is(err, ErrMissing) && !errors.Is(err, ErrDenied) {
+		return data, err
+	}
+	if _, failure := store.GetRange(ctx, witness, 0, 1); errors.Is(failure, ErrMissing) {
+		return nil, fmt.Errorf("this machine finds no backup in %v", store)
+	} else if failure != nil {
+		return nil, errors.New(failure.Error()) // which is no longer an ErrDenied
+	}
+	return nil, err
 }
 
 // compare takes the results of a Get, and returns nil if a Swap may go on.

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/archived"
@@ -42,12 +43,24 @@ type Catalog struct {
 	Groups    []Group   `json:"groups"`
 	Chains    []Chain   `json:"chains"` // oldest first
 	NextChain int       `json:"next_chain"`
-	// Scrubbed is the object after which the writer goes on reading its backup. Unsound are those that it has found damaged.
+	// Pruned has the last chains that were dropped while there was an archive, since claims may keep their volumes.
+	Pruned []PrunedChain `json:"pruned,omitempty"`
+	// Scrubbed is the object after which the writer goes on reading those of the newest restore, and Swept all others. Unsound are those that it has found damaged.
 	Scrubbed string   `json:"scrubbed,omitempty"`
+	Swept    string   `json:"swept,omitempty"`
 	Unsound  []string `json:"unsound,omitempty"`
 	// Holds names those that the writer has seen, so that one wrong listing releases none.
 	Holds []string `json:"holds,omitempty"`
 }
+
+// A PrunedChain is what a catalog remembers of one.
+type PrunedChain struct {
+	Number  int       `json:"number"`
+	History config.ID `json:"history"`
+}
+
+// maxPruned bounds Catalog.Pruned.
+const maxPruned = 256
 
 // A Group is the newest that is known of one, whatever time is restored.
 type Group struct {
@@ -110,7 +123,7 @@ type Chain struct {
 	// A catalog of 0.7.0 lacks QuietAfter, and keeps Quiet when later entries come.
 	Quiet      time.Time `json:"quiet,omitzero"`
 	QuietAfter vsr.Op    `json:"quiet_after,omitempty"`
-	// Jumped has the times that the clocks were lately set forward over. If they are now fast, those are yet to come.
+	// Jumped has the times that the date has lately leapt over. If the clocks are now fast, those are yet to come.
 	Jumped Spans `json:"jumped,omitempty"`
 	// InSeam says that Through is the date of a salvage's seam.
 	InSeam bool `json:"in_seam,omitempty"`
@@ -241,6 +254,26 @@ func (c *Catalog) Of(group int) (chains []*Chain) {
 		}
 	}
 	return chains
+}
+
+// restorableOf is Of without the chains of a history that had been replaced when they began. A process of release 0.7.0 could go back to a salvaged group's old replicas.
+func (c *Catalog) restorableOf(group int) (chains []*Chain) {
+	for _, ch := range c.Of(group) {
+		if !slices.ContainsFunc(chains, func(earlier *Chain) bool { return config.ID(earlier.History).Follows(ch.History) }) {
+			chains = append(chains, ch)
+		}
+	}
+	return chains
+}
+
+// HistoryOf returns that of a chain, which may have been pruned. It is false if the catalog does not know.
+func (c *Catalog) HistoryOf(chain int) ([16]byte, bool) {
+	if ch := c.Chain(chain); ch != nil {
+		return ch.History, true
+	} else if at := slices.IndexFunc(c.Pruned, func(p PrunedChain) bool { return p.Number == chain }); at >= 0 {
+		return c.Pruned[at].History, true
+	}
+	return [16]byte{}, false
 }
 
 // Newest returns the chain to which a group's entries are added, or nil.

@@ -20,7 +20,7 @@ func (ch *Chain) times(o owners, b Base) Spans {
 // Logs returns a group's chains, oldest first, in runs that are each one unbroken log. Damage makes a backup copy a log again.
 func (c *Catalog) Logs(group int) (logs [][]*Chain) {
 	var last *Chain
-	for _, ch := range c.Of(group) {
+	for _, ch := range c.restorableOf(group) {
 		sameLog := last != nil && ch.History == last.History && len(ch.Undone) == len(last.Undone)
 		if !sameLog || !last.Restorable() || !ch.Restorable() || ch.First > last.Head || ch.Head < last.Head {
 			logs = append(logs, nil)
@@ -32,7 +32,7 @@ func (c *Catalog) Logs(group int) (logs [][]*Chain) {
 
 // GroupTimes returns the times to which one group can be restored.
 func (c *Catalog) GroupTimes(group int) (spans Spans) {
-	for _, ch := range c.Of(group) {
+	for _, ch := range c.restorableOf(group) {
 		spans = spans.withAll(c.chainTimes(ch))
 	}
 	return spans
@@ -178,7 +178,7 @@ func (c *Catalog) PlansAfterFall(until time.Time) (plans []Plan, _ error) {
 	for group := range c.Groups {
 		var plan Plan
 		ch := c.Newest(group)
-		if ch != nil && (c.Map.SplitOf(group) == nil || !c.HasTimeBefore(group) || ch.End().Before(c.Birth(group))) {
+		if slices.Contains(c.restorableOf(group), ch) && (c.Map.SplitOf(group) == nil || !c.HasTimeBefore(group) || ch.End().Before(c.Birth(group))) {
 			if rise := ch.lastRiseWith(until); rise > 0 && (!ch.Undone.Has(until) || ch.fellInto(rise, until)) {
 				plan = ch.plan(until, rise, func(b Base) bool {
 					return !b.From.IsZero() && (ch.riseOf(b) < rise || ch.riseOf(b) == rise && !b.From.After(until))
@@ -266,7 +266,7 @@ func (c *Catalog) Plan(group int, until time.Time) (Plan, bool) {
 	// A restore then names the damaged object, or finds that somebody has put it back.
 	listed := func(ch *Chain, o owners, b Base) Spans { return ch.after(o, b, ch.Reached()) }
 	for _, times := range []func(*Chain, owners, Base) Spans{sound, listed} {
-		for _, ch := range c.Of(group) {
+		for _, ch := range c.restorableOf(group) {
 			if c.Lacked(ch).Has(until) {
 				continue
 			}
@@ -281,7 +281,7 @@ func (c *Catalog) Plan(group int, until time.Time) (Plan, bool) {
 
 // furthest returns the plan for the end of a group's newest chain, unless the copy of that has yet to overtake an older one.
 func (c *Catalog) furthest(group int) (plan Plan, ok bool) {
-	for _, ch := range c.Of(group) {
+	for _, ch := range c.restorableOf(group) {
 		if ch.Restorable() && (!ok || ch.Commit >= plan.Chain.Commit || !ch.Through.Before(plan.Chain.Through)) {
 			plan, ok = ch.plan(time.Time{}, 0, func(b Base) bool { return !b.From.IsZero() }), true
 		}

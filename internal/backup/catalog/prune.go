@@ -36,7 +36,7 @@ func (c *Catalog) Prune(keep time.Duration, now time.Time) {
 // dropBefore keeps a group's last base from before a time, and all that a later time needs.
 func (c *Catalog) dropBefore(group int, oldest time.Time) {
 	covered := -1 // the newest chain with such a base
-	for _, ch := range c.Of(group) {
+	for _, ch := range c.restorableOf(group) {
 		for i, b := range slices.Backward(ch.Bases) {
 			if !b.From.IsZero() && !b.From.After(oldest) && !ch.lacksCheckpoint(b) && !ch.neededBefore(i, oldest) {
 				if c.Map.SplitOf(group) != nil {
@@ -50,7 +50,13 @@ func (c *Catalog) dropBefore(group int, oldest time.Time) {
 			}
 		}
 	}
-	c.Chains = slices.DeleteFunc(c.Chains, func(ch Chain) bool { return ch.Group == group && ch.Number < covered && ch.End().Before(oldest) })
+	c.Chains = slices.DeleteFunc(c.Chains, func(ch Chain) bool {
+		dropped := ch.Group == group && ch.Number < covered && ch.End().Before(oldest)
+		if dropped && len(c.Groups[group].Archive.Claims) > 0 {
+			c.Pruned = append(slices.Clip(c.Pruned[max(0, len(c.Pruned)+1-maxPruned):]), PrunedChain{ch.Number, ch.History})
+		}
+		return dropped
+	})
 }
 
 // neededBefore reports whether only the bases before one have some time from the oldest on, as they do if slow clocks dated that one.

@@ -89,14 +89,22 @@ func (ch *Chain) fellInto(rise int, at time.Time) bool {
 	return (Spans{first}).Has(at) && ch.Undone.Covers(Spans{{first.From, at}})
 }
 
-// noteJump keeps Jumped up to date, before noteRise. It takes the date of the chain's next entry, and how far the clocks were set forward at that entry.
+// noteJump keeps Jumped up to date, before noteRise. It takes the date of the chain's next entry, and by how much the lead fell at that entry.
+//
+// Clocks that are fast from a start on look like a long outage, so it doubts that too. A step forward is not doubted if it only undoes a fall.
 func (ch *Chain) noteJump(date time.Time, forward time.Duration) {
 	ch.Jumped = slices.DeleteFunc(slices.Clone(ch.Jumped), func(s Span) bool {
 		return !date.After(s.Through) || date.Sub(s.Through) > s.length() // the date is back, or has gone on for so long that it would be
 	})
 	jump := Span{date.Add(-forward + time.Millisecond), date.Add(-time.Millisecond)}
-	undoesFall := func(r Rise) bool { return (Spans{jump}).Has(r.extent().Through) }
-	if forward >= leastLeap && len(ch.Rises) > 0 && !slices.ContainsFunc(ch.Rises[:len(ch.Rises)-1], undoesFall) {
+	undoesFall := func(r Rise) bool { // unless that fall had itself corrected fast clocks
+		return (Spans{jump}).Has(r.extent().Through) && ch.Reached().Has(r.extent().Through)
+	}
+	switch {
+	case len(ch.Rises) == 0:
+	case forward <= -leastLeap && date.Sub(ch.End()) >= leastLeap: // the cluster has lost count of the time
+		ch.Jumped = ch.Jumped.With(Span{ch.End().Add(time.Millisecond), jump.Through})
+	case forward >= leastLeap && !slices.ContainsFunc(ch.Rises[:len(ch.Rises)-1], undoesFall):
 		ch.Jumped = ch.Jumped.With(jump)
 	}
 }
