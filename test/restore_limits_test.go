@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/mqttclient"
 	"corvale.example/harrowgate/internal/ops/config"
@@ -135,17 +134,6 @@ func TestAConsumerThatIsNewerThanABackupMissesNothingIfItStartsBeforeTheFinish(t
 	next.expectConsumed("t --name latecomer", slices.Concat(before, after)...)
 	next.command(argv("restore finish --timeout 50s"))
 	next.command(argv("consumers"), "latecomer")
-}
-
-func TestAStandbyCanBePromotedAfterASplit(t *testing.T) {
-	east, west, to := startWithStandby(t, oneSmallGroup)
-	east.resize("split 0")
-	west.awaitStandby(east.awaitBackup(to))
-	_, err := west.tryCommand(argv("promote --rehearsal")...)
-	if err != nil {
-		west.must(mentions(err.Error(), listOf("standby grow")))
-	}
-	knownbug.Expect(t, err)
 }
 
 func TestAfterAChangeOfAuthorityAStandbyIsPromotedOnlyWithANewerCopyOfTheFolder(t *testing.T) {

@@ -1,7 +1,7 @@
-# Open: a standby needs an operator after a split or a change of authority
+# A limit: a standby needs a newer folder after a change of authority
 
 - **Found by:** reading the documents, by a model.
-- **How it shows:** After a split, `promote` refuses until `standby grow` has run. After a rotation, `standby status` fails until the standby has a newer copy of the folder.
-- **Cause:** A new group needs replicas' folders, which only an operator makes. A backup carries neither the authority's key nor the register of issued credentials.
-- **Why it is open:** No fix has been tried for the split. The key must travel by hand. So must the register: the signer issues certificates on its word, so whoever could write to the store could grant themselves rights. `standby status` fails beforehand in all three cases.
-- **Test:** `TestAStandbyCanBePromotedAfterASplit` is expected to fail. The other two are limits: see `TestAfterAChangeOfAuthorityAStandbyIsPromotedOnlyWithANewerCopyOfTheFolder`.
+- **How it shows:** After a rotation, `standby status` fails until the standby has a newer copy of the folder. With `--older-authority` it can still be promoted, and has every record.
+- **Cause:** A backup carries neither the authority's key nor the register of issued credentials.
+- **Why no fix is possible:** Clients that have retired the old authority accept only edges whose certificates come from the new key, so the standby needs that key. All that it has is the store, the old key and the backup's key. Sent in the clear or under the backup's key, the new key would make every reader of the backup the authority. Sent under the old key, it would be open to whoever has that one, which is what a retirement ends. The register must travel by hand too: the signer issues certificates on its word, so whoever could write to the store could grant themselves rights.
+- **Test:** `TestAfterAChangeOfAuthorityAStandbyIsPromotedOnlyWithANewerCopyOfTheFolder`.

@@ -116,9 +116,13 @@ func (c *Cluster) OpenBackup() (*backup.Archive, error) {
 // Survey asks every node how it stands.
 func (c *Cluster) Survey(ctx context.Context) { c.survey(ctx, c.Nodes) }
 
-// Inspect is Survey, but each replica first looks for its archived records again.
+// Inspect is Survey, but each replica first looks for its archived records again. It has the extracts deleted that are needed no more.
 func (c *Cluster) Inspect(ctx context.Context) {
 	askAll(ctx, holdTimeout, c.Nodes, pathStanding, func(*Node) any { return inquiry{Groups: c.folder.GroupCount(), Stock: true} })
+	if followed := c.followed(); len(followed) > 0 {
+		keepers := those(c.Nodes, func(n *Node) bool { return len(n.Extracts) > 0 })
+		askAll(ctx, holdTimeout, keepers, pathStanding, func(*Node) any { return inquiry{Groups: c.folder.GroupCount(), Followed: followed} })
+	}
 }
 
 func (c *Cluster) survey(ctx context.Context, nodes []*Node) {

@@ -52,6 +52,7 @@ type mirror struct {
 	toldGroups atomic.Int64 // see inquiry
 	last       lastRound
 	stock      *stocktaker
+	extracts   *extracts
 	pulse      pulse
 
 	archive *backup.Archive
@@ -66,7 +67,7 @@ type mirror struct {
 }
 
 func newMirror(replica config.Replica, log *slog.Logger, standing *atomic.Pointer[Standing]) (m *mirror, err error) {
-	m = &mirror{config: replica, log: log, standing: standing, orders: make(chan func()), stock: newStocktaker()}
+	m = &mirror{config: replica, log: log, standing: standing, orders: make(chan func()), stock: newStocktaker(), extracts: newExtracts(replica, log)}
 	m.last.ctx, m.last.abandon = context.WithCancel(context.Background())
 	standing.Store(&Standing{})
 	m.names, _ = past.ReadNames(replica.Dir) // the backup has them too
@@ -206,6 +207,9 @@ func (m *mirror) advance(ctx context.Context, last vsr.Op) error {
 	if err := m.open(); err != nil {
 		return err
 	}
+	if err := m.useExtract(ctx); err != nil {
+		return err
+	}
 	all, err := m.archive.Catalog(ctx)
 	if err != nil {
 		return err
@@ -216,26 +220,63 @@ func (m *mirror) advance(ctx context.Context, last vsr.Op) error {
 	} else if group >= len(all.Groups) {
 		return fmt.Errorf("the backup in %v no longer has a group %d", m.archive.Store, group)
 	}
-	if err := errors.Join(m.learnGroups(all), m.learnAuthorities(all)); err != nil {
+	if err := m.learn(ctx, m.archive, all); err != nil {
 		return err
 	}
-	if err := m.saveFacts(ctx, all, group); err != nil {
-		return err
-	}
+	m.extracts.follow(m.archive, all, m.mark.Groups)
 	plan, ok := all.Follow(group, m.rebuild.Head().Last)
 	if !ok {
 		return errors.New("the backup has yet to finish its first copy")
 	}
-	if err := m.rebuild.Advance(ctx, m.archive, plan, last); err != nil {
+	if err := m.copyLog(ctx, m.archive, plan, last); err != nil {
+		return err
+	}
+	return m.rebuild.Mend(ctx, m.archive, plan.Chain)
+}
+
+// learn takes all but the log from a catalog.
+func (m *mirror) learn(ctx context.Context, from *backup.Archive, all *catalog.Catalog) error {
+	if err := errors.Join(m.learnGroups(all), m.learnAuthorities(all)); err != nil {
+		return err
+	}
+	return m.saveFacts(ctx, from, all, m.config.Group().Index)
+}
+
+func (m *mirror) copyLog(ctx context.Context, from *backup.Archive, plan catalog.Plan, last vsr.Op) error {
+	if err := m.rebuild.Advance(ctx, from, plan, last); err != nil {
 		return err
 	}
 	if m.rebuild.Head().Sum == plan.Chain.HeadSum {
 		m.quiet, m.quietAt = plan.Chain.End(), m.rebuild.Head()
 	}
-	if err := m.learnHistory(plan.Chain.History); err != nil {
+	return m.learnHistory(plan.Chain.History)
+}
+
+// useExtract copies the one of its own group that a promotion has brought, once that is whole, and then deletes it. So it does with a damaged one.
+func (m *mirror) useExtract(ctx context.Context) error {
+	group := m.config.Group().Index
+	if !m.extracts.has(group) {
+		return nil
+	}
+	from := &backup.Archive{Store: m.extracts.store(group), Keys: m.archive.Keys}
+	e, err := backup.ReadExtract(ctx, from.Store)
+	if e.Catalog == nil {
 		return err
 	}
-	return m.rebuild.Mend(ctx, m.archive, plan.Chain)
+	if !m.rebuild.Ready() || m.rebuild.Head().Last < e.Through() {
+		if err = m.learn(ctx, from, e.Catalog); err == nil {
+			err = m.copyLog(ctx, from, e.Plan(), math.MaxUint64)
+		}
+	}
+	if errors.Is(err, salvage.ErrStartOver) {
+		if err = errors.Join(m.empty(), m.open()); err == nil {
+			err = m.copyLog(ctx, from, e.Plan(), math.MaxUint64)
+		}
+	}
+	if err != nil && !backup.IsDamage(err) {
+		return err
+	}
+	return errors.Join(err, m.extracts.drop(func(g int) bool { return g == group }, false))
 }
 
 func (m *mirror) learnHistory(history config.ID) error {
@@ -271,11 +312,11 @@ func (m *mirror) learnAuthorities(all *catalog.Catalog) error {
 	return m.mark.save(m.config.Dir)
 }
 
-func (m *mirror) saveFacts(ctx context.Context, all *catalog.Catalog, group int) error {
+func (m *mirror) saveFacts(ctx context.Context, from *backup.Archive, all *catalog.Catalog, group int) error {
 	if all.Groups[group].Facts == m.facts {
 		return nil
 	}
-	facts, err := m.archive.Facts(ctx, all, group)
+	facts, err := from.Facts(ctx, all, group)
 	if err != nil {
 		return err
 	}
@@ -312,8 +353,10 @@ func (m *mirror) empty() error {
 
 func (m *mirror) inquire(ctx context.Context, order inquiry) error {
 	if !order.Hold {
-		m.toldGroups.Store(int64(order.Groups))
-		return nil
+		if m.toldGroups.Store(int64(order.Groups)); len(order.Followed) == 0 {
+			return nil
+		}
+		return m.extracts.drop(func(group int) bool { return slices.Contains(order.Followed, group) }, false)
 	}
 	return m.readTheRest(ctx)
 }
@@ -383,8 +426,9 @@ func (m *mirror) settle(ctx context.Context, order startOrder) error {
 		if order.Holds && !holds {
 			return errWithdrawn
 		}
-		if m.settled = true; holds {
-			return nil
+		m.settled = true
+		if err := m.extracts.drop(func(int) bool { return true }, true); err != nil || holds {
+			return err
 		}
 		if err := m.empty(); err != nil || !order.Needed {
 			return err

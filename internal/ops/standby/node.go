@@ -80,7 +80,10 @@ func (n *node) wait(ctx context.Context, address, metrics string) error {
 		mux.Handle("POST "+pathGraft, handle(n, n.mirror.graft))
 		mux.Handle("POST "+pathRead, respond(n.mirror.read))
 		mux.Handle("POST "+pathExtend, handle(n, n.mirror.extend))
+		mux.Handle("POST "+pathGive, respond(n.mirror.extracts.give))
+		mux.Handle("POST "+pathTake, respond(n.mirror.extracts.take))
 		tasks.Go(func() error { return n.mirror.follow(ctx) })
+		tasks.Go(func() error { n.mirror.extracts.run(ctx); return nil })
 		tasks.Go(func() error { n.mirror.stock.run(ctx); return nil })
 	}
 	tasks.Go(func() error {

@@ -47,7 +47,13 @@ func (c *Cluster) Promote(ctx context.Context, parent config.Cluster, replace bo
 		}
 	}
 	if c.mark.Decided == nil {
-		if c.hold(ctx); ctx.Err() != nil {
+		c.hold(ctx)
+		if carried, err := c.carryExtracts(ctx); err != nil && ctx.Err() == nil {
+			return nil, err
+		} else if carried {
+			c.hold(ctx)
+		}
+		if ctx.Err() != nil {
 			return nil, errors.New("nothing was promoted: the replicas have not finished reading the backup; they go on with that, so run this again")
 		}
 	}

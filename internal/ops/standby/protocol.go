@@ -24,6 +24,8 @@ const (
 	pathStart    = "/v1/standby/start"  // of startOrder
 	pathRead     = "/v1/standby/read"   // of vsr.Op; the answer is an excerpt that begins there
 	pathExtend   = "/v1/standby/extend" // of excerpt
+	pathGive     = "/v1/standby/give"   // of parcel, as is the answer
+	pathTake     = "/v1/standby/take"   // likewise
 
 	maxMessage = 1 << 30
 )
@@ -33,8 +35,9 @@ type inquiry struct {
 	Hold bool // it is to catch up once more, and then hold still
 	// Withdraw, with Hold, has it first take off any seam. The operator knows that no node has started on that.
 	Withdraw bool
-	Groups   int  // that the standby has, by the operator's folder
-	Stock    bool // it is first to look for its archived records again
+	Groups   int   // that the standby has, by the operator's folder
+	Stock    bool  // it is first to look for its archived records again
+	Followed []int // the groups whose extracts it is to delete
 }
 
 // A graftOrder has a replica add a seam after one entry.
@@ -76,7 +79,9 @@ func handle[T any](n *node, do func(context.Context, T) error) http.HandlerFunc 
 		err := do(ctx, order)
 		reading := n.mirror != nil && n.mirror.last.underWay() // first, so that a round which has ended has left its outcome
 		standing := n.stand()
-		standing.Newest = wire.LatestFormat
+		if standing.Newest = wire.LatestFormat; n.mirror != nil {
+			standing.Extracts = *n.mirror.extracts.through.Load()
+		}
 		if standing.Reading = reading; reading && standing.Trouble == "" {
 			standing.Trouble = errReading.Error()
 		}

@@ -103,6 +103,9 @@ type Standing struct {
 	// Incomplete says that the standby has fewer groups than that, as far as this replica has been told.
 	Incomplete bool `json:"-"`
 
+	// Extracts has the last commit number of each other group of which it keeps one.
+	Extracts map[int]wire.Commit `json:"-"`
+
 	// Reading says that it has yet to hold still, since the store is giving it the rest of the backup.
 	Reading bool `json:"-"`
 
