@@ -23,7 +23,7 @@ When a named consumer stops, its unread records fill the replicas' disks, and th
 | An age key for the replicas, outside the log | A spare needs it before it is known which group it joins, and somebody must rotate it. It lies on the same disk as the log, so a thief gains the same. |
 | Keys derived from the group's secret, which is in the log already | Every encrypted backup would be open to whoever has a replica's disk, also without an archive. |
 
-The price: a replica's disk and read access to the store open the archive. Older labels lie in archived entries, so that reaches back as far as the archive has been on.
+The price: a replica's disk and read access to the store open the archive. Older labels lie in archived entries, so that reaches back as far as the archive has been on. Format 8 [locks those keys](locking-the-archives-keys.md).
 
 **A name is used for one try.** A piece's name used to mean its entries, so a late request did no harm. A volume relies on the very bytes, which differ with the key. So each try draws a tag, which is part of the name.
 
@@ -135,9 +135,9 @@ The run with returning gateways ended before its audit: an edge dropped a write,
 2. **Giving a lost volume up** is [built](giving-up-lost-records.md).
 3. **An index that is lost together with some of its entries.** The error's cursor skips the intact entries too, and says that it may. Giving up loses only the others.
 4. **Holds** are never narrowed.
-5. **Discards.** At most 1,024 are remembered until the floor passes them, which may take a month. One more is refused with that reason, so no answer is wrong. A higher limit needs an index, since each read goes through the list.
-6. **A salvage across a hole,** by keeping the archive and copying only what lies between it and the hole.
-7. **A second backup's volumes of two histories.** After a salvage their names may have the same ops. If one is then lost, a listing of that store takes the other for it. A restore or a switch does notice.
+5. **Discards** are [remembered in greater numbers](bugs/discards-were-refused-for-a-month.md).
+6. **A salvage across a hole** is [built](bugs/salvage-refused-a-hole-above-the-archive.md).
+7. **A second backup's volumes of two histories** are [told apart](bugs/second-backup-took-another-historys-volume.md).
 8. **The real backup process in the simulator.** A model plays it, with the product's volumes and rule of pruning. The real one has the seeded tests of `internal/backup`.
 
 ## The rules as built

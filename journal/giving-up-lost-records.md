@@ -34,4 +34,3 @@ After that, 985 seeds in five mixes of themes had no other failure.
 
 - Nobody knows the lost records' topics. A reader is spared only if the ledger shows that its prefix had none there, and is otherwise told that it may have missed some.
 - If the copy of some kept records is lost, all that it stood for is given up, though the floor may have yet to pass the originals of the last few.
-- A whole replay of a backup stops at the loss until `--keep` has passed the checkpoints from before it, and afterwards passes it without a word.

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -28,14 +29,16 @@ func TestAStandbyGrowsAfterItsClusterIsLostJustAfterASplit(t *testing.T) {
 
 	// Replicas that restart without the store know of the split only from their own logs.
 	away := filepath.Join(t.TempDir(), "away")
-	west.must(west.EachReplica((*local.Replica).Stop), os.Rename(to, away), west.EachReplica((*local.Replica).Start))
+	west.must(west.EachReplica((*local.Replica).Stop), os.Rename(to, away))
+	east.dropFromCatalog(away, 1) // so nobody has a copy of the new group
+	west.must(west.EachReplica(func(r *local.Replica) error {
+		return errors.Join(os.RemoveAll(filepath.Join(r.Data, "extract-1")), r.Start())
+	}))
 	west.eventually("the standby says what it lacks", func() error {
 		_, err := west.tryCommand("standby", "status")
 		return mentions(fmt.Sprint(err), []string{"standby grow"})
 	})
 	west.must(os.RemoveAll(to), os.Rename(away, to))
-
-	east.dropFromCatalog(to, 1)
 
 	west.grow()
 	var said string

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -28,7 +29,16 @@ func (l archivedLog) open(ctx context.Context, v *archived.Volume) (_ volume.Rea
 			return volume.Reader{}, err
 		}
 	}
-	r, err := volume.Open(source, &v.Label)
+	var r volume.Reader
+	label := v.Label
+	if label.Lock != 0 { // the backup's secret key gives the head's too
+		if label.Head, err = l.archive.headRef(ctx, cmp.Or(source.store, l.archive.Store), v.Head.Name); err != nil {
+			err = &volume.ObjectError{Name: v.Head.Name, Err: err}
+		}
+	}
+	if label.Lock = 0; err == nil {
+		r, err = volume.Open(source, &label)
+	}
 	if err != nil && source.store != nil {
 		err = fmt.Errorf("the backup has yet to copy the records through commit %d from the archive %s, where %w", v.Commit, v.Store, err)
 	}

@@ -26,7 +26,7 @@ type flaw struct {
 }
 
 // follow reads a volume's table, which is about a 3,000th of its size, and looks for each object in the listing. It does so once.
-// The label of any of the volume's entries gives its key. Without one, an encrypted backup needs its secret key.
+// The label of any of the volume's entries gives its key, unless that is locked. Otherwise an encrypted backup needs its secret key.
 func (s *stock) follow(ctx context.Context, a *Archive, own *listedVolume, known *volume.Label) error {
 	own.following.Lock()
 	defer own.following.Unlock()
@@ -65,9 +65,9 @@ func (s *stock) follow(ctx context.Context, a *Archive, own *listedVolume, known
 
 // wholeLabel returns that of all of a volume in the store, but for its Sum.
 func (a *Archive) wholeLabel(source *storeSource, head string, known *volume.Label) (l volume.Label, err error) {
-	if known != nil {
+	if known != nil && known.Lock == 0 {
 		l.Head = known.Head
-	} else if l.Head, err = a.headRef(source.ctx, head); err != nil {
+	} else if l.Head, err = a.headRef(source.ctx, a.Store, head); err != nil {
 		return l, &volume.ObjectError{Name: head, Err: err}
 	}
 	loaded, err := source.Load(l.Part())
@@ -77,8 +77,8 @@ func (a *Archive) wholeLabel(source *storeSource, head string, known *volume.Lab
 	return l, err
 }
 
-func (a *Archive) headRef(ctx context.Context, head string) (blocks.Ref, error) {
-	stored, err := a.Store.Get(ctx, head)
+func (a *Archive) headRef(ctx context.Context, store bucket.Store, head string) (blocks.Ref, error) {
+	stored, err := store.Get(ctx, head)
 	if err != nil {
 		return blocks.Ref{}, err
 	}

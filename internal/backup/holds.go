@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"strings"
 
 	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/backup/catalog"
@@ -69,4 +70,13 @@ func PutHold(ctx context.Context, store bucket.Store, group int, hold catalog.Ho
 		return "", fmt.Errorf("storing %s in %v: %w", name, store, err)
 	}
 	return name, nil
+}
+
+// DeleteHolds deletes those of one cluster, as far as the store lets it. One that stays does no harm but to the store's size.
+func DeleteHolds(ctx context.Context, store bucket.Store, cluster string) {
+	for name, err := range store.List(ctx, catalog.HoldPrefix, "") {
+		if err != nil || strings.HasPrefix(name, catalog.HoldPrefix+cluster+"-") && store.Delete(ctx, name) != nil {
+			return
+		}
+	}
 }

@@ -138,7 +138,11 @@ func (s *survey) coverAll(ctx context.Context, volumes []archived.Volume) (found
 // Otherwise it goes back from the volume's end, through any of the store's volumes and past each lack.
 func (s *survey) cover(ctx context.Context, v *archived.Volume) (c coverage, _ error) {
 	if s.missed(v, s.spent) == "" {
-		return coverage{labels: []volume.Label{v.Label}}, nil
+		label := v.Label
+		if own := s.find(v); own.followed {
+			label.Head, label.Lock = own.label.Head, 0
+		}
+		return coverage{labels: []volume.Label{label}}, nil
 	}
 	source := &storeSource{ctx: ctx, archive: s.Archive}
 	for rest := v.Label; ; {

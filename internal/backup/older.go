@@ -146,7 +146,7 @@ func (a *Archive) replayHeld(ctx context.Context, m *wire.Map, s stretch, keptTh
 		return give(b)
 	}
 	log, floor := archivedLog{chainLog: chainLog{ctx, a, s.chain}, from: s.from}, keptThrough
-	var losses []archived.Loss // that were given up after this state
+	var losses []archived.Loss                                   // that were given up after this state
 	if archive := state.Archiving(); len(archive.Proved()) > 0 { // the archive has all that lies above the floor
 		first, err := log.Read(s.from, 1)
 		if floor = min(floor, state.Floor()); err == nil {

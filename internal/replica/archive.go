@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"corvale.example/harrowgate/internal/archive/volume"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/archived"
 	"corvale.example/harrowgate/internal/replica/broker"
@@ -67,7 +68,11 @@ func (a *archivist) tick() {
 	}
 	a.watchProgress()
 	next := n.applied.archive.Next()
-	if next == nil || !n.serving() {
+	if next != nil && next.Lock != 0 {
+		next = new(*next)
+		next.Label = a.cache.Unlock(next.Label)
+	}
+	if next == nil || next.Lock != 0 || !n.serving() {
 		a.prover.Work(nil, false)
 		a.failing = 0
 		return
@@ -140,6 +145,9 @@ func (a *archivist) wanted(through wire.Commit) bool {
 	return through <= n.applied.archive.Ripe && (n.term.refusing || n.term.keeper.blocked || through > keeping.Swept ||
 		keeping.Behind(through) >= n.keepingBudget()/8*archiveEighths || n.budget.Used >= n.keepingBudget()/4*3 || n.budget.Crowded() || n.health.FullBackupsBudget() > 0)
 }
+
+// UseArchiveLocks gives the node those with which it unlocks the labels of the archive's volumes.
+func (n *Node) UseArchiveLocks(locks volume.Locks) { n.archivist.cache.UseLocks(locks) }
 
 // ArchiveNeeds returns, at the primary, what the group needs of each store, by its URL. The claims hold for all later states too.
 func (n *Node) ArchiveNeeds() map[string]archived.Needs {

@@ -149,7 +149,7 @@ func (b *Binder) Bind(shape Shape, shelf Shelf) (Label, error) {
 	}
 	p.flush()
 	p.head = true
-	label := Label{b.Span, b.sum, p.add(head.bytes())}
+	label := Label{Span: b.Span, Sum: b.sum, Head: p.add(head.bytes())}
 	p.flush()
 	return label, p.err
 }

@@ -25,6 +25,9 @@ type Reader struct {
 
 // Open reads a volume's head. The reader gives only the label's entries, since the volume's others may be pruned, or of a history that was given up.
 func Open(s Source, l *Label) (Reader, error) {
+	if l.Lock != 0 {
+		return Reader{}, &ObjectError{l.Head.Name, ErrLocked}
+	}
 	loaded, err := s.Load(l.Part())
 	if err != nil {
 		return Reader{}, err

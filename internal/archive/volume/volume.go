@@ -79,24 +79,31 @@ func appendVarints(b []byte, values ...uint64) []byte {
 	return b
 }
 
-// A Label stands for a volume, or for some consecutive entries of one, in about 200 bytes. It has the key of the head, so it is as secret as the records.
+// A Label stands for a volume, or for some consecutive entries of one, in about 200 bytes. It has the key of the head, so unless that is locked it is as secret as the records.
 type Label struct {
 	Span
 	Sum  uint64 // of the last entry, which vouches for all before it
 	Head blocks.Ref
+	Lock LockID // 0 unless the head's key is locked
 }
 
 // Append encodes it.
 //
-//	| span | sum 8 | the head's ref |
+//	| span | sum 8 | the head's ref | lock 8, unless that is 0 |
 func (l *Label) Append(b []byte) []byte {
-	return l.Head.Append(wire.AppendU64(l.append(b), l.Sum), blocks.Object{})
+	if b = l.Head.Append(wire.AppendU64(l.append(b), l.Sum), blocks.Object{}); l.Lock != 0 {
+		b = wire.AppendU64(b, l.Lock)
+	}
+	return b
 }
 
 // ReadLabel is the reverse of Label.Append.
 func ReadLabel(b []byte) (Label, error) {
 	c := wire.NewCursor(b)
-	l := Label{readSpan(&c), c.U64(), blocks.ReadRef(&c, blocks.Object{})}
+	l := Label{readSpan(&c), c.U64(), blocks.ReadRef(&c, blocks.Object{}), 0}
+	if c.Len() > 0 {
+		l.Lock = LockID(c.U64())
+	}
 	if l.First == 0 || l.Last < l.First || l.Commit < l.After || l.Bytes <= 0 || l.Head.Name == "" {
 		return l, wire.ErrMalformed
 	}

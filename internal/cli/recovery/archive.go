@@ -120,6 +120,9 @@ func switchArchive(ctx context.Context, op *cli.Operator, group int, from *backu
 	}
 	known := append([]salvage.SharedArchive{kept}, report.Archive...)
 	report.Archive, report.Unarchived = salvage.SharedArchives(list), lacks.String()
+	report.LockedOut = slices.DeleteFunc(slices.Clone(report.LockedOut), func(store string) bool {
+		return !slices.ContainsFunc(list.Proved(), func(v archived.Volume) bool { return v.Store == store && v.Lock != 0 })
+	})
 	for i := range report.Archive {
 		for _, k := range known {
 			if s := &report.Archive[i]; s.Store == k.Store {
@@ -184,6 +187,9 @@ func readArchiveFromBackup(ctx context.Context, op *cli.Operator, url string, fr
 func writeArchive(w io.Writer, report salvage.Report) {
 	if report.Unarchived != "" {
 		fmt.Fprintf(w, "The backup LACKS some archived records: %s. A reader of those stops unless the store below has them.\n", report.Unarchived)
+	}
+	for _, store := range report.LockedOut {
+		fmt.Fprintf(w, "Its replicas LACK the keys of some archived records, since the old folder has another ticket key. Once they run, run: harrowgate archive switch --from %s --key FILE\n", cli.ShellWords(store))
 	}
 	for _, s := range report.Archive {
 		fmt.Fprintf(w, "%s of its older records were not copied. Its replicas read them from %s, so keep that.\n", config.Size(s.Bytes).Rounded(), cli.Quote(s.Store))

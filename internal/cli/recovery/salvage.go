@@ -223,6 +223,9 @@ func writeDamage(w io.Writer, report salvage.Report, budget config.Size) {
 	holes := report.Holes
 	if holes == nil {
 		return
+	} else if holes.Patched {
+		writeSpans(w, holes)
+		return
 	}
 	fmt.Fprintf(w, "Part of the log was missing. So the records through commit %d that all their named consumers had read are released, and %d bytes of unread ones are kept.\n",
 		holes.Through, holes.KeptBytes)
@@ -243,6 +246,18 @@ func writeDamage(w io.Writer, report salvage.Report, budget config.Size) {
 			offsets = fmt.Sprintf("offsets %d through %d", *loss.FirstOffset, loss.LastOffset)
 		}
 		fmt.Fprintf(w, "  %q: %s, after commit %d through commit %d\n", loss.Topic, offsets, loss.After, loss.Through)
+	}
+}
+
+func writeSpans(w io.Writer, holes *salvage.Holes) {
+	for _, s := range holes.Spans {
+		fmt.Fprintf(w, "Part of the log was missing, so the records after commit %d through commit %d are LOST.\n", s.After, s.Through)
+	}
+	if len(holes.Spans) > 0 {
+		fmt.Fprintln(w, "A reader that comes to them is stopped with \"truncated\", and gets all the others with --skip-released. A backup may have them.")
+	}
+	if holes.Unread != "" {
+		fmt.Fprintf(w, "The archive may have some of them, and could not be read (%s). Mend that and salvage again, before you start the new replicas.\n", holes.Unread)
 	}
 }
 

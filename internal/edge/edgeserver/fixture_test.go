@@ -131,7 +131,7 @@ func (c *cluster) serveLink(conn net.Conn, index int) {
 		case frame.Type() == wire.TypePing, frame.Type() == wire.TypeClock, frame.Type() == wire.TypeDemand, frame.Type() == wire.TypeTurn, frame.Type() == wire.TypeStranded:
 		case frame.Type() == wire.TypePathTest:
 			reply = (&wire.PathReport{Answers: true, Padded: len(frame) > wire.PathPadding}).Append(reply)
-		case frame.Type() == wire.TypeTicketKeys, frame.Type() == wire.TypeLockedKeys:
+		case frame.Type() == wire.TypeTicketKeys, frame.Type() == wire.TypeLockedKeys, frame.Type() == wire.TypeArchiveLock:
 		case frame.Type() == wire.TypeWatch && watch.Decode(frame.Body()) == nil:
 			if stopStates(); watch.Remove {
 				watched.Delete(string(watch.Prefix))

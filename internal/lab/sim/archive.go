@@ -82,6 +82,7 @@ func (a *archive) misbehave() {
 	}
 	if a.work(); w.plan.GivesUp {
 		a.giveUpNowAndThen()
+		a.relockNowAndThen()
 	}
 	w.self.every(pick(w.rand, 200*ms, 500*ms, 2*time.Second), func() {
 		if w.healed {
@@ -117,6 +118,26 @@ func (a *archive) misbehave() {
 		}
 		w.logf("fault: %s", name)
 		w.count("fault: "+name, 1)
+	})
+}
+
+// archiveLocks are those that every replica has.
+var archiveLocks = volume.Locks{{1}, {2}}
+
+// relockNowAndThen has a group lock its labels anew, at times by a command that comes after its list has changed.
+func (a *archive) relockNowAndThen() {
+	w := a.w
+	w.self.every(pick(w.rand, 300*ms, time.Second), func() {
+		g := pick(w.rand, w.cluster.groups...)
+		labels, _ := g.oracle.reference.Archiving().Relocked(archiveLocks, volume.Locks{pick(w.rand, archiveLocks...)})
+		if w.healed || len(labels) == 0 || !g.oracle.reference.Format().Has(rule.LockedVolumes) {
+			return
+		}
+		w.count("archive: labels locked", 1)
+		command := broker.AppendRelock(nil, labels[:min(len(labels), 4)])
+		if g.command(command); w.chance(0.2) {
+			w.self.after(2*w.while(), func() { g.command(command) })
+		}
 	})
 }
 

@@ -22,8 +22,8 @@ func TestArchiveSeeds(t *testing.T) {
 	for focus, paths := range map[string][]string{
 		"archive,readers":   {"archive: reader told of damage", "archive: object pruned", "archive: volume released", "archive: a put stored nothing", "archive: volume relisted", "topics: record discarded"},
 		"archive,full-disk": {"kept: records copied", "fault: store hangs", "fault: store is one host's own", "fault: backup makes wrong volumes"},
-		"archive,salvage":   {"archive: salvaged", "restored every disk"},
-		"giving-up,readers": {"archive: entries given up", "consumer: may have missed records", "consumer: passed a loss that it had accepted"},
+		"archive,salvage":   {"archive: salvaged", "salvage: a record in a lost span", "restored every disk"},
+		"giving-up,readers": {"archive: entries given up", "archive: labels locked", "consumer: may have missed records", "consumer: passed a loss that it had accepted"},
 		"archive,split":     {"archive: inherited"},
 	} {
 		t.Run(focus, func(t *testing.T) {

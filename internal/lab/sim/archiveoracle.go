@@ -99,7 +99,7 @@ func (s *trueSource) Load(parts ...volume.Part) (contents []*volume.Content, _ e
 // checkVolume compares a volume with the log, as its readers will find it, and returns its objects.
 func (o *oracle) checkVolume(v *archived.Volume) []string {
 	source, decoder := &trueSource{store: o.w.cluster.archive.store, first: o.firstAboveFloor()}, broker.NewBareDecoder()
-	r, err := volume.Open(source, &v.Label)
+	r, err := volume.Open(source, new(archiveLocks.Unlock(v.Label)))
 	for op := v.First; op <= v.Last && err == nil; op++ {
 		var rows []volume.Row
 		var entries []vsr.Entry
@@ -202,6 +202,7 @@ func (w *World) offline(state *broker.Broker, disk logread.Log) func(*logread.Qu
 		}
 		done()
 	}, func() time.Duration { return w.now })
+	cache.UseLocks(archiveLocks)
 	return func(q *logread.Query) error {
 		for {
 			log := coldlog.NewLog(cache, state.Archiving().List, state.NewDecoder(), disk, nil)

@@ -148,6 +148,7 @@ func (m *machine) runNode(disk *store.Store, found vsr.Recovered) {
 	watched := &watchedDisk{Store: disk, m: m}
 	config.Truncating, config.Proposing, config.Committing = watched.noteTruncating, m.noteProposed, m.noteCommitted
 	m.node = replica.New(config, m, watched, found)
+	m.node.UseArchiveLocks(archiveLocks)
 	m.node.ShareMachines(p.Group.Count)
 	m.serveMovers(disk)
 	m.runHealer()

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"time"
 
+	"corvale.example/harrowgate/internal/archive/volume"
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/ops/salvage"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -81,11 +83,12 @@ func (w *World) transplant(m *machine, survivor *vfs.Mem, delay time.Duration, r
 	report, err := salvage.Transplant(source, found, target, salvage.Seam{
 		ID: wire.KeyOf(fmt.Sprint(random())), Parent: clusterID, Now: w.wall().Add(delay), Random: random,
 		Group: w.index, Map: w.cluster.owners, Lineup: w.successorLineup(), Replicas: m.size(),
+		OldLocks: archiveLocks, Stores: func(string) volume.Source { return &trueSource{store: w.cluster.archive.store, first: math.MaxUint64} },
 	})
 	if found.Head.Op == 0 {
 		return nil, report
 	}
-	if errors.Is(err, salvage.ErrHoleAboveArchive) { // checkRetained requires that a whole disk has none
+	if errors.Is(err, salvage.ErrHoleAboveArchive) && w.plan.GivesUp { // the archive's last entries may be given up
 		w.count("archive: a disk with a hole was refused", 1)
 		return nil, report
 	}

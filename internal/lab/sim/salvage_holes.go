@@ -31,7 +31,11 @@ func (w *World) salvageDamaged(m *machine, survivor *vfs.Mem, draw uint64) {
 		if disk.Locate(s.state.Spent()+1) == 0 {
 			w.failf("O9: the successor of a damaged disk cannot find its floor, %d, in its log", s.state.Floor())
 		}
-		s.checkLosses(disk, wire.Commit(report.Through), report.Holes.Lost)
+		if report.Holes.Patched {
+			s.checkSpans(disk, wire.Commit(report.Through), report.Holes.Spans)
+		} else {
+			s.checkLosses(disk, wire.Commit(report.Through), report.Holes.Lost)
+		}
 	}
 }
 
@@ -113,4 +117,32 @@ func (s *successor) checkLosses(log logread.Log, through wire.Commit, lost []sal
 		w.failf("the successor of a damaged disk has %d records that did not take effect", len(has))
 	}
 	w.count("salvage: over a hole", 1)
+}
+
+// checkSpans is checkLosses for a log with an archive. Each unread record must be served as it was, unless its span is named, and its reader told.
+func (s *successor) checkSpans(log logread.Log, through wire.Commit, spans []salvage.Span) {
+	w, serve := s.w, s.w.offline(s.state, log)
+	for _, wr := range w.oracle.between(nil, 0, through) {
+		if wr.read || w.oracle.inheritedForOthers(wr) || s.hasRead(wr, through) {
+			continue
+		}
+		named := slices.ContainsFunc(spans, func(s salvage.Span) bool { return s.After < uint64(wr.commit) && uint64(wr.commit) <= s.Through })
+		q := logread.Query{Fetch: wire.Fetch{Prefix: wr.Topic, After: wr.commit - 1, Until: wr.commit}}
+		var r wire.Record
+		err := serve(&q)
+		if len(q.Answer.Data) > 0 {
+			_, _ = r.NextStamped(q.Answer.Data)
+		}
+		switch {
+		case err != nil:
+			w.failf("the patched successor of a damaged disk cannot be read at %d: %v", wr.commit, err)
+		case named && q.Answer.Result != wire.Truncated:
+			w.failf("O12: a patched successor lacks record %d, and answers %v to a reader from before it", wr.commit, q.Answer.Result)
+		case named:
+			w.count("salvage: a record in a lost span", 1)
+		case r.Commit != wr.commit || !bytes.Equal(r.Payload, wr.Payload):
+			w.failf("O10: a patched successor answers %v for the unread record %d, and its salvage named only %+v", q.Answer.Result, wr.commit, spans)
+		}
+	}
+	w.count("salvage: patched", 1)
 }

@@ -93,8 +93,14 @@ func create(c config.Cluster, authority *pki.Authority, register []byte, fill, l
 	if err != nil {
 		return config.Cluster{}, err
 	}
-	if err = fill(c); err == nil {
-		err = populate(c, authority, register)
+	var key config.TicketKey
+	rand.Read(key[:])
+	keyText, _ := key.MarshalText()
+	if err = config.WritePrivate(c.AuthorityFile(ticketKeyFile), append(keyText, '\n')); err == nil { // a successor's seam needs it
+		err = fill(c)
+	}
+	if err == nil {
+		err = populate(c, authority, register, key)
 	}
 	if err == nil && last != nil {
 		err = last(c)
@@ -105,14 +111,10 @@ func create(c config.Cluster, authority *pki.Authority, register []byte, fill, l
 	return c, draft.complete()
 }
 
-func populate(c config.Cluster, authority *pki.Authority, register []byte) error {
-	var key config.TicketKey
-	rand.Read(key[:])
-	keyText, _ := key.MarshalText()
+func populate(c config.Cluster, authority *pki.Authority, register []byte, key config.TicketKey) error {
 	err := errors.Join(
 		config.WritePrivate(c.AuthorityFile(config.AuthorityKeyFile), authority.PEM()),
 		config.WritePrivate(c.AuthorityFile(config.AuthorityCertFile), authority.CertificatePEM()),
-		config.WritePrivate(c.AuthorityFile(ticketKeyFile), append(keyText, '\n')),
 		config.WritePrivate(c.AuthorityFile(registry.RegisterFile), register),
 		noteEdges(c),
 	)

@@ -28,6 +28,26 @@ func IsDraft(dir string) bool {
 	return err == nil
 }
 
+// DiscardDraft removes what a killed command has left in a folder. It then calls back with the id of that cluster, which can no longer come to exist.
+func DiscardDraft(dir string, discarded func(config.ID)) error {
+	if !IsDraft(dir) {
+		return nil
+	}
+	lock := flock.New(filepath.Join(dir, draftFile), flock.SetPermissions(config.FileMode))
+	if locked, err := lock.TryLock(); err != nil || !locked { // beginDraft says that another command is at work
+		return err
+	}
+	killed, unread := config.ReadCluster(lock.Path())
+	if unread != nil || checkNotMade(killed) != nil {
+		return lock.Close()
+	}
+	err := removeOwnFolders(killed)
+	if err == nil {
+		discarded(killed.ID)
+	}
+	return errors.Join(err, lock.Close())
+}
+
 // beginDraft makes the cluster's folders, in the place of those of a command that was killed. It fails if any other is in the way.
 func beginDraft(c config.Cluster) (_ draft, err error) {
 	if err := errors.Join(vfs.MakeDir(c.Dir), checkNotMade(c)); err != nil {

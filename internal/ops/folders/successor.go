@@ -54,7 +54,7 @@ func CopyTo(c config.Cluster, dir string) error {
 	if err := vfs.MakeDir(to.AuthorityFile("")); err != nil {
 		return err
 	}
-	return errors.Join(Endow(c, to), registry.Of(c).CopyRevocations(registry.Of(to)), copyAuthorityFiles(c, to, config.StatementFile, registry.SalvagesFile, ownEdgesFile, config.ParentEdgesFile), to.Save())
+	return errors.Join(Endow(c, to), registry.Of(c).CopyRevocations(registry.Of(to)), copyAuthorityFiles(c, to, config.StatementFile, registry.SalvagesFile, ownEdgesFile, config.ParentEdgesFile, ticketKeyFile), to.Save())
 }
 
 // copyAuthorityFiles passes over those that c lacks.

@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
+	"corvale.example/harrowgate/internal/archive/volume"
 	"corvale.example/harrowgate/internal/backup"
 	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/backup/catalog"
@@ -72,6 +74,22 @@ func (s *SharedArchive) Check(ctx context.Context, store bucket.Store) error {
 		s.Trouble = "it lacks " + lacked
 	}
 	return err
+}
+
+// storePatience bounds each request with which a salvage fills a hole.
+const storePatience = 30 * time.Second
+
+// openStore implements Seam.Stores.
+func openStore(url string) volume.Source {
+	store, err := bucket.Open(url)
+	return volume.Direct(func(name string, offset, length int) ([]byte, error) {
+		if err != nil {
+			return nil, err
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), storePatience)
+		defer cancel()
+		return bucket.GetArchived(ctx, store, catalog.Name, name, offset, length)
+	})
 }
 
 // A LackError refuses a restore whose backup does not have all of its archived records.

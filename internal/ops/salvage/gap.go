@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"corvale.example/harrowgate/internal/archive/volume"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/registry"
@@ -40,10 +41,17 @@ type Seam struct {
 	Facts       []directory.Fact       // of the directory, which its replicas kept likewise
 	Map         *wire.Map              // of the new cluster, whose splits the survivor may lack
 	Edges       []int                  // if not nil, the ids of the new cluster's edges. Any others are removed.
+	// Lock is the successor's, with which the keys of the archive's volumes are locked anew. OldLocks may unlock them.
+	Lock     volume.Lock
+	OldLocks volume.Locks
+	// Stores opens one of the archive's, for a survivor with a hole.
+	Stores func(url string) volume.Source
 
-	relist  []archived.Relisting
-	shared  wire.Commit
-	lacking []broker.Name
+	patch    *patch // nil unless the log has needed one
+	relocked []volume.Label
+	relist   []archived.Relisting
+	shared   wire.Commit
+	lacking  []broker.Name
 	// settles, if not 0, is the lineup of a split's child for which the group has kept its log. A log with a hole cannot be kept.
 	settles vsr.Lineup
 	// callsOff, if not 0, is the lineup of a split that the survivor planned and did not make. Its replicas are of the old history.
@@ -148,11 +156,14 @@ func following(head vsr.Header, skipped wire.Commit, numbers int, buf []byte) vs
 }
 
 // entries returns those that follow the survivor's last. The first skips so many commit numbers,
-// and begins the history. A successor is at least in format 5, and in the one that its names and its map need.
+// and begins the history. A successor is at least in format 5, and in the one that its names, its map and its patch need.
 func (s Seam) entries(head vsr.Header, skip wire.Commit, timing broker.Timing, revocations []registry.Revocation) []vsr.Entry {
 	var entries []vsr.Entry
 	head.View = max(head.View, cmp.Or(s.enters, s.Lineup).FirstView())
 	head.Format = max(head.Format, uint8(s.Map.Format()))
+	if s.patch != nil && len(s.patch.losses) > 0 {
+		head.Format = max(head.Format, uint8(rule.ArchiveHoles))
+	}
 	for _, name := range s.lacking {
 		head.Format = max(head.Format, uint8(name.Format()))
 	}
@@ -184,6 +195,9 @@ func (s Seam) entries(head vsr.Header, skip wire.Commit, timing broker.Timing, r
 			buf = broker.AppendRelist(buf, &chunk[i])
 		}
 		add(0, len(chunk), buf)
+	}
+	for chunk := range slices.Chunk(s.relocked, broker.MaxRelocked) {
+		add(0, 1, broker.AppendRelock(make([]byte, vsr.HeaderSize), chunk))
 	}
 	for _, command := range s.Follow {
 		add(0, 1, append(make([]byte, vsr.HeaderSize), command...))

@@ -18,6 +18,18 @@ type Holes struct {
 	Lost      []Loss `json:"lost"`       // by commit number
 	// MaxBytes is the successor's limit on retention by size, if that was raised to make room for the copies.
 	MaxBytes int64 `json:"max_bytes,omitempty"`
+
+	// Patched says that older records are in the archive. No record is then released or copied, and Spans take the place of Lost.
+	Patched bool   `json:"-"`
+	Spans   []Span `json:"spans,omitempty"`
+	// Unread says why the archive's store was not read, which may have some of those records.
+	Unread string `json:"store_unread,omitempty"`
+}
+
+// A Span is the records of all topics after one commit number through another.
+type Span struct {
+	After   uint64 `json:"after"`
+	Through uint64 `json:"through"`
 }
 
 // A Loss is consecutive records of one topic that had not been released, and are gone.

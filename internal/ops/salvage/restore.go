@@ -61,6 +61,9 @@ func (r Restore) Run(ctx context.Context, until time.Time, replace bool) (config
 	groups := make([]Restored, len(plans))
 	var reserved reservation
 	defer func() { reserved.release(ctx) }()
+	if err := folders.DiscardDraft(r.Dir, func(killed config.ID) { backup.DeleteHolds(ctx, r.From.Store, killed.String()) }); err != nil {
+		return shape, nil, err
+	}
 	successor, err := folders.CreateSuccessor(shape, r.Dir, from.newestAuthority(), func(c config.Cluster) error {
 		reserved = r.reserve(ctx, c.ID, plans)
 		err := from.furnish(c)

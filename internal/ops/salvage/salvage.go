@@ -80,6 +80,8 @@ type Report struct {
 	Holes *Holes `json:"holes,omitempty"`
 	// Archive lists the stores that have its older records, which were not copied.
 	Archive []SharedArchive `json:"archive,omitempty"`
+	// LockedOut lists those of them whose volumes its replicas cannot read yet, since the old ticket key was not at hand.
+	LockedOut []string `json:"archive_locked,omitempty"`
 	// Unarchived describes the first of those that the backup lacks, if it was made from one.
 	Unarchived string `json:"backup_lacks,omitempty"`
 
@@ -337,7 +339,7 @@ func (s source) fill(successor, recorder config.Cluster, amend func(*Seam)) (rep
 	if err != nil {
 		return report, err
 	}
-	if amend != nil {
+	if seam.Stores = openStore; amend != nil {
 		amend(&seam)
 	}
 	// Opening a folder changes it, so a copy is opened.
@@ -362,6 +364,10 @@ func (s source) seam(successor, recorder config.Cluster, group int, told registr
 	}
 	if seam.Revocations, err = registry.Of(recorder).Revocations(); err != nil {
 		return seam, found, err
+	}
+	seam.OldLocks = s.archiveLocks()
+	if key, lost := folders.TicketKey(recorder); lost == nil { // or else the report says what stays locked
+		seam.Lock = key.ArchiveLock()
 	}
 	remembered := s.remembered(group)
 	seam.Remembered, found.Unreadable, found.ForeignNames = remembered.Names, remembered.unreadable, remembered.foreign

@@ -2,7 +2,6 @@ package salvage
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -21,29 +20,43 @@ import (
 const chunkBytes = 4 << 20
 
 // Transplant copies the checkpoint and the retained log, byte for byte, and adds the seam.
-// It applies the log on the way, to learn what is retained. If some of that is missing, it builds a [bridge].
-func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, seam Seam) (Report, error) {
+// It first applies the log, to learn what is retained. If some of that is missing, it builds a [bridge] or a [patch].
+func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, seam Seam) (_ Report, err error) {
 	state, base := broker.New(), found.Checkpoint.Op
+	var saved bytes.Buffer
 	if base > 0 {
-		var saved bytes.Buffer
-		err := source.ReadCheckpoint(func(r io.Reader) (err error) {
+		err = source.ReadCheckpoint(func(r io.Reader) (err error) {
 			if _, err = saved.ReadFrom(r); err == nil {
 				state, _, err = replica.LoadSnapshot(bytes.NewReader(saved.Bytes()))
 			}
 			return err
 		})
-		if err != nil {
-			return Report{}, err
-		}
-		if err := target.StartAt(found.Checkpoint, &saved); err != nil {
-			return Report{}, err
-		}
 	}
-	shared, last, err := copyLog(source, found, target, state, seam)
+	if err == nil {
+		seam.shared, found.Head, err = applyLog(source, found, state, seam)
+	}
 	if err != nil {
 		return Report{}, err
 	}
-	found.Head, seam.shared = last, shared
+	hole, above, err := lastHole(source, found.Checkpoint, state.Skips())
+	if err == nil && needsPatch(state, hole, above) {
+		seam.patch = &patch{state: state, seam: &seam}
+		if seam.patch.survivor, err = newRemnant(source, nil, hole, above, state.Skips()); err == nil {
+			found.Head, err = seam.patch.write(target, found.Head)
+		}
+		// The volumes that await their proof have the entries as they were.
+		source, found.Checkpoint, found.Damaged, seam.relist = target, found.Head, true, state.Archiving().Drops("")
+	} else if err == nil {
+		if base > 0 {
+			err = target.StartAt(found.Checkpoint, &saved)
+		}
+		if err == nil {
+			err = scan(source, base+1, found.Head.Op, target.Append)
+		}
+	}
+	if err != nil {
+		return Report{}, err
+	}
 	return graft(source, found, target, state, seam)
 }
 
@@ -92,10 +105,10 @@ func graft(source *store.Store, found vsr.Recovered, target *store.Store, state 
 	}
 	// A replica need not keep an entry that only skips numbers. Until its floor has moved, it needs every entry.
 	crosses := hole > 0 && (above.last > state.Spent() || local == 0)
-	if crosses && local > stats.Floor {
-		return Report{}, fmt.Errorf("%w; restore the cluster from its backup, or salvage another replica", ErrHoleAboveArchive)
+	if needsPatch(state, hole, above) { // a standby's replica, which has yet to mend its copy from the backup
+		return Report{}, ErrHoleAboveArchive
 	}
-	if lineups := state.Lineups(); crosses && lineups.Branched() {
+	if lineups := state.Lineups(); (crosses || seam.patch != nil) && lineups.Branched() {
 		seam.settles = lineups.Next.Number
 	} else if lineups.Next.Splits && !lineups.Branched() && state.Splits().Map.Version() == seam.Map.Version() {
 		seam.callsOff = lineups.Next.Number
@@ -103,6 +116,7 @@ func graft(source *store.Store, found vsr.Recovered, target *store.Store, state 
 	if lineups, splits := state.Lineups(), state.Splits(); seam.Group != 0 && splits.Newborn(&lineups) == seam.Group && lineups.Branch.Op == found.Head.Op {
 		seam.enters = lineups.Next.Number
 	}
+	seam.lockArchive(state)
 	due, later := seam.due(found.Head, state.Lead())
 	added := seam.entries(found.Head, replica.SkipInSalvage(found.Head, seam.Seen, seam.clock(found.Head, state.Lead()), state.Timing().Skipped, seam.Random), state.Timing(), due)
 	head := added[len(added)-1].Header
@@ -128,10 +142,13 @@ func graft(source *store.Store, found vsr.Recovered, target *store.Store, state 
 	skips := state.Skips()
 	var holes *Holes
 	if bridge != nil {
-		if holes, err = bridge.cross(); err != nil {
-			return Report{}, err
-		}
+		holes, err = bridge.cross()
 		head = bridge.head
+	} else if seam.patch != nil {
+		holes, err = seam.patch.finish(target, head)
+	}
+	if err != nil {
+		return Report{}, err
 	}
 	limits, born := state.Stats().Limits, seam.Map.SplitOf(seam.Group)
 	return Report{
@@ -140,36 +157,31 @@ func graft(source *store.Store, found vsr.Recovered, target *store.Store, state 
 		Floor: uint64(stats.Floor), Through: uint64(shared), Last: uint64(found.Head.Last), Shared: state.Views().Place(shared),
 		Resumes: uint64(head.Last), Holes: holes, Damaged: found.Damaged || !found.Meta.Whole || holes != nil,
 		Retention: admin.Retention{MaxAgeMS: limits.MaxAge.Milliseconds(), MaxBytes: limits.MaxBytes, MinAgeMS: state.Shared().MinAge().Milliseconds(), Archive: state.Archiving().Store},
-		Archive:   SharedArchives(state.Archiving().List),
-		Topics:    stats.Topics, Consumers: stats.Consumers, Sessions: stats.Table.Sessions, wills: wills,
+		Archive:   SharedArchives(state.Archiving().List), LockedOut: seam.lockedOut(state.Archiving().List),
+		Topics: stats.Topics, Consumers: stats.Consumers, Sessions: stats.Table.Sessions, wills: wills,
 		Revocations: len(seam.Revocations) - len(later), Postponed: later, inForce: state.Revocations().Settled(), Head: head, rolledBack: rolledBack,
 	}, target.SaveMeta(vsr.Meta{View: head.View, Keep: keep, Whole: true, Replicas: found.Meta.Replicas})
 }
 
-// copyLog copies and applies the entries after the checkpoint. It returns the last of them, and the last commit number that both histories share.
+// applyLog applies the entries after the checkpoint. It returns the last of them, and the last commit number that both histories share.
 //
 // The survivor does not know whether its last entries were committed. They may have been acknowledged, so they are
 // kept. A later primary may also have given their numbers to other records, so the histories share only those before.
 // A split among them is kept only if the new cluster's map confirms it, since it would give gateways to a group that may never have begun.
-func copyLog(source *store.Store, found vsr.Recovered, target *store.Store, state *broker.Broker, seam Seam) (shared wire.Commit, last vsr.Header, err error) {
+func applyLog(source *store.Store, found vsr.Recovered, state *broker.Broker, seam Seam) (shared wire.Commit, last vsr.Header, err error) {
 	shared, last = found.Checkpoint.Last, found.Checkpoint
 	err = scan(source, found.Checkpoint.Op+1, found.Head.Op, func(entries []vsr.Entry) error {
-		var ended error
-		for i, e := range entries {
+		for _, e := range entries {
 			followsFork := e.View.Lineup() < state.Lineups().Current.Number // so nobody has applied it
 			if followsFork || e.Last == found.Head.Last && seam.leavesAtFork(state, &e) || e.Op > found.Head.Commit && state.WouldSplit(&e) && !seam.confirms(state, e.Last) {
-				entries, ended = entries[:i], errLogEnds
-				break
+				return errLogEnds
 			}
 			if state.Apply(e, nil); e.Op <= found.Head.Commit {
 				shared = e.Last
 			}
 			last = e.Header
 		}
-		if len(entries) == 0 {
-			return ended
-		}
-		return cmp.Or(target.Append(entries), ended)
+		return nil
 	})
 	if errors.Is(err, errLogEnds) {
 		err = nil
@@ -191,10 +203,7 @@ func (s Seam) leavesAtFork(state *broker.Broker, e *vsr.Entry) bool {
 	return ofChild != (s.Map.Writer(s.Group, e.Last+1) == splits.Newborn(&lineups))
 }
 
-// ErrHoleAboveArchive refuses a salvage that could get past a hole only by copying all of the archive's records into the log.
-var ErrHoleAboveArchive = errors.New("the replica's log has a hole, and older unread records are in the archive")
-
-// errLogEnds stops copyLog's scan.
+// errLogEnds stops a scan.
 var errLogEnds = errors.New("no later entry is wanted")
 
 // A LaterMapError says that the data has a committed split, which the cluster's folder and its running nodes do not know of.

@@ -43,3 +43,13 @@ func (m *Ticket) Decode(body []byte) error {
 	*m = Ticket{Time: c.U32(), End: c.U32(), Edge: c.U16(), Sealed: c.Rest()}
 	return c.Finish("ticket")
 }
+
+// TypeArchiveLock gives a replica the lock of the archive's keys. An edge sends it once on each link that speaks format 8.
+//
+//	| lock 32 |
+const TypeArchiveLock Type = 167
+
+// AppendArchiveLock appends that frame.
+func AppendArchiveLock(b []byte, lock [32]byte) []byte {
+	return End(append(Begin(b, TypeArchiveLock), lock[:]...), len(b))
+}

@@ -48,7 +48,9 @@ func ReadGiveUp(b []byte) (g GiveUp, err error) {
 	if c.Short() || len(g.Losses) == 0 {
 		return g, wire.ErrMalformed
 	}
-	g.Relisting, err = ReadRelisting(c.Rest())
+	if g.Relisting, err = ReadRelisting(c.Rest()); err == nil && g.Store == "" {
+		err = wire.ErrMalformed
+	}
 	return g, err
 }
 

@@ -35,7 +35,7 @@ var (
 	ErrNotNext  = errors.New("the volume is not the next to be proved")
 )
 
-// A Volume is one in a store. Its label has its key, so any replica that has the state can read it.
+// A Volume is one in a store. Its label has its key, so any replica that has the state and the label's lock can read it.
 type Volume struct {
 	volume.Label
 	Store string // its URL

@@ -18,6 +18,7 @@ var (
 )
 
 // A Relisting has a group read one volume's entries from another store. Without labels, it drops a volume that is not proved.
+// Without a store, it only gives the listed volumes the keys and locks of its labels.
 type Relisting struct {
 	Head   string // the old volume's name,
 	Last   vsr.Op // and its last entry
@@ -50,7 +51,7 @@ func ReadRelisting(b []byte) (Relisting, error) {
 		}
 		r.Labels = append(r.Labels, l)
 	}
-	if r.Store == "" || len(r.Store) > directory.MaxValue {
+	if len(r.Store) > directory.MaxValue {
 		return r, wire.ErrMalformed
 	}
 	return r, c.Finish("a relisting")
@@ -60,6 +61,8 @@ func ReadRelisting(b []byte) (Relisting, error) {
 func (l List) Relist(r Relisting, spent wire.Commit) (List, error) {
 	at := l.find(r)
 	switch {
+	case r.Store == "":
+		return l.relock(r.Labels), nil
 	case at < 0:
 		return l, ErrNotListed
 	case at >= l.proved && len(r.Labels) == 0:

@@ -19,7 +19,7 @@ import (
 const (
 	kindOffer          = wire.KindBroker + 90 + iota // | since 8 | group 1 | label |
 	kindProof                                        // | sound 1 | the name of the volume's head |
-	kindRelist                                       // | archived.Relisting |
+	kindRelist                                       // | archived.Relisting |, which from format 8 on may name no store
 	kindGiveUpArchived                               // | archived.GiveUp |, from format 8 on
 )
 
@@ -59,6 +59,14 @@ func AppendRelist(dst []byte, r *archived.Relisting) []byte {
 // AppendGiveUpArchived appends the command that gives up those entries of a volume which the store has lost.
 func AppendGiveUpArchived(dst []byte, g *archived.GiveUp) []byte {
 	return (&wire.Command{Kind: kindGiveUpArchived, Body: g.Append(nil)}).Append(dst)
+}
+
+// MaxRelocked bounds the labels that one AppendRelock takes.
+const MaxRelocked = 256
+
+// AppendRelock appends the command that gives some volumes the keys and locks of these labels.
+func AppendRelock(dst []byte, labels []volume.Label) []byte {
+	return AppendRelist(dst, &archived.Relisting{Labels: labels})
 }
 
 // Archiving is the state of a group's archive. Any goroutine may read it.
@@ -108,6 +116,9 @@ func (b *Broker) archiveCommand() (err error) {
 		b.archive, err = a.Offer(v, a.Spent)
 	case kindRelist:
 		r, malformed := archived.ReadRelisting(b.entry.Command.Body)
+		if malformed == nil && r.Store == "" && !b.entry.Format.Has(rule.LockedVolumes) {
+			malformed = wire.ErrMalformed
+		}
 		if malformed != nil {
 			b.entry.Malformed++
 			return malformed

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"corvale.example/harrowgate/internal/archive/volume"
@@ -115,6 +116,7 @@ type Cache struct {
 	size  int
 	fetch Fetcher
 	now   func() time.Duration
+	locks atomic.Pointer[volume.Locks]
 
 	mu    sync.Mutex // guards what follows, and the slots' contents and errors
 	slots map[key]*slot
@@ -146,6 +148,17 @@ type Stats struct {
 // NewCache returns an empty one of so many bytes.
 func NewCache(size int, fetch Fetcher, now func() time.Duration) *Cache {
 	return &Cache{size: size, fetch: fetch, now: now, slots: map[key]*slot{}, lanes: map[string]*lane{}}
+}
+
+// UseLocks gives it those with which the volumes' labels are unlocked.
+func (c *Cache) UseLocks(locks volume.Locks) { c.locks.Store(&locks) }
+
+// Unlock is volume.Locks.Unlock with those. Any goroutine may call it.
+func (c *Cache) Unlock(l volume.Label) volume.Label {
+	if locks := c.locks.Load(); locks != nil {
+		return locks.Unlock(l)
+	}
+	return l
 }
 
 // Stats describes it.
@@ -344,7 +357,7 @@ func (c *Cache) note(j job, errs []error) {
 // recheck asks for the damaged part again. Its reader may have stopped, or may go on at another replica.
 func (c *Cache) recheck(list archived.List) {
 	j, volumes := c.damaged, list.Proved()
-	if at := archived.Search(volumes, j.volume.Last); at == len(volumes) || volumes[at] != *j.volume { // it is released or relisted
+	if at := archived.Search(volumes, j.volume.Last); at == len(volumes) || volumes[at].Span != j.volume.Span || volumes[at].Head.Name != j.volume.Head.Name || volumes[at].Store != j.store { // it is released or relisted
 		c.stats.Damage = nil
 		return
 	}

@@ -38,6 +38,8 @@ type Log struct {
 	prefix          []byte           // of such a reader
 	searched        *archived.Volume // the last whose index was asked for that, while planning
 	found           finding
+	opened          *archived.Volume // the last, and its label, unlocked
+	label           volume.Label
 }
 
 // A finding is what the volumes' indexes have last said of a pass's prefix.
@@ -69,7 +71,7 @@ func (l *Log) Lacks() bool { return len(l.needed) > 0 }
 func (l *Log) Failure(unpacking wire.Commit) error {
 	if l.failure == nil {
 		return nil
-	} else if errors.Is(l.failure, blocks.ErrWithheld) { // its records may be intact, so no cursor leads past them
+	} else if errors.Is(l.failure, blocks.ErrWithheld) || errors.Is(l.failure, volume.ErrLocked) { // its records may be intact, so no cursor leads past them
 		return fmt.Errorf("the next records are %w", l.failure)
 	}
 	v, past := l.decoder.View(), wire.Place{After: cmp.Or(unpacking, l.lost)} // the records between a parcel's and the parcel itself may be sound
@@ -113,7 +115,10 @@ func (s source) Load(parts ...volume.Part) (contents []*volume.Content, err erro
 }
 
 func (l *Log) open(v *archived.Volume) (volume.Reader, error) {
-	return volume.Open(source{l, v}, &v.Label)
+	if l.opened != v {
+		l.opened, l.label = v, l.cache.Unlock(v.Label)
+	}
+	return volume.Open(source{l, v}, &l.label)
 }
 
 // onlyAnIndex tells an operator that the cursor in the error would pass records which may yet be read.

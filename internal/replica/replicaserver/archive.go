@@ -1,6 +1,7 @@
 package replicaserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica"
 	"corvale.example/harrowgate/internal/replica/archived"
 	"corvale.example/harrowgate/internal/replica/broker"
@@ -42,18 +44,7 @@ func (s *stores) read(r coldlog.Request) ([]byte, error) {
 		}
 		known, _ = s.opened.LoadOrStore(r.Store, store)
 	}
-	store := known.(bucket.Store)
-	data, err := store.GetRange(s.life, r.Name, r.Offset, r.Length)
-	if !errors.Is(err, bucket.ErrMissing) && !errors.Is(err, bucket.ErrDenied) {
-		return data, err
-	}
-	// A file system that is not mounted lacks every object, and wrong keys are denied every one. That says nothing of any object.
-	if _, failure := store.GetRange(s.life, catalog.Name, 0, 1); errors.Is(failure, bucket.ErrMissing) {
-		return nil, fmt.Errorf("this machine finds no backup in %v", store)
-	} else if failure != nil {
-		return nil, errors.New(failure.Error()) // which is no longer a bucket.ErrDenied
-	}
-	return nil, err
+	return bucket.GetArchived(s.life, known.(bucket.Store), catalog.Name, r.Name, r.Offset, r.Length)
 }
 
 // tapBytes is about how much of the archive one answer to a tap has.
@@ -61,13 +52,10 @@ const tapBytes = 16 << 20
 
 // entries implements moving.Source.Archive. It passes the cache by, which is the readers'.
 func (s *stores) entries(_ context.Context, from vsr.Op) ([]vsr.Entry, error) {
-	var volumes []archived.Volume
-	s.server.enter(func() { volumes = s.server.node.Archive().Proved() })
-	at := archived.Search(volumes, from)
-	if at == len(volumes) || volumes[at].First > from {
+	v, found := s.server.archivedVolume(from)
+	if !found {
 		return nil, nil
 	}
-	v := &volumes[at]
 	entries, err := volume.ReadFrom(s.direct(v.Store), &v.Label, from, tapBytes)
 	if err != nil {
 		return nil, fmt.Errorf("in the archive %s, %w", v.Store, err)
@@ -84,16 +72,16 @@ func (s *stores) direct(store string) volume.Direct {
 func (b backend) TryRelisting(ctx context.Context, encoded []byte) error {
 	r, err := archived.ReadRelisting(encoded)
 	if err == nil && len(r.Labels) > 0 {
+		b.enter(func() { r.Labels[0] = b.archiveLocks.known.Unlock(r.Labels[0]) })
 		_, err = volume.Open((&stores{life: ctx}).direct(r.Store), &r.Labels[0])
 	}
 	return operatorError(err)
 }
 
 func (b backend) Volumes(context.Context) (admin.Volumes, error) {
-	var state broker.Archiving
 	var err error
-	b.enter(func() { state, err = b.node.Archive().Archiving, b.check(admin.Change{}) })
-	return admin.VolumesOf(state), operatorError(err)
+	b.enter(func() { err = b.check(admin.Change{}) })
+	return admin.VolumesOf(b.unlockedArchive()), operatorError(err)
 }
 
 func (b backend) Relist(ctx context.Context, encoded [][]byte) error {
@@ -103,6 +91,10 @@ func (b backend) Relist(ctx context.Context, encoded [][]byte) error {
 		r, err := archived.ReadRelisting(text)
 		if err != nil {
 			return operatorError(err)
+		} else if r.Store == "" {
+			return operatorError(wire.ErrMalformed)
+		} else if err := b.lockLabels(r.Labels); err != nil {
+			return err
 		}
 		commands, store = broker.AppendRelist(commands, &r), r.Store
 	}
@@ -122,8 +114,13 @@ func (b backend) takeOffer(ctx context.Context, offer *admin.Offer) bool {
 	if b.enter(func() { state = b.node.Archive().Archiving }); !archived.SameStore(offer.Store, state.Store) || len(offer.Labels) == 0 {
 		return false
 	}
-	for _, label := range offer.Labels {
-		commands = broker.AppendOffer(commands, offer.Since, b.config.Group().Index, label)
+	for _, encoded := range offer.Labels {
+		label, err := volume.ReadLabel(encoded)
+		locked := []volume.Label{label}
+		if err != nil || b.lockLabels(locked) != nil {
+			return false
+		}
+		commands = broker.AppendOffer(commands, offer.Since, b.config.Group().Index, locked[0].Append(nil))
 	}
 	ctx, cancel := context.WithTimeout(ctx, datingWait)
 	defer cancel()
@@ -141,7 +138,7 @@ func (b backend) describeArchive(s *admin.Status) {
 	s.Archive = &admin.Archive{
 		Stores: own.Stores(), Volumes: len(own.Proved()), LocalFloor: uint64(own.Local()), RetainedBytes: own.Retained,
 		WaitingMS: own.Waiting.Milliseconds(), LastsMS: own.Lasts.Milliseconds(), Offered: own.Offered, Doubters: own.Doubters,
-		Trouble: textOf(own.Trouble), Damage: textOf(own.Damage), Proving: textOf(own.Proving),
+		Trouble: textOf(cmp.Or(b.lockTrouble(own.List), own.Trouble)), Damage: textOf(own.Damage), Proving: textOf(own.Proving),
 		Requests: own.Requests, FetchedBytes: own.Bytes, Failures: own.Failures, Rejected: own.Rejected,
 	}
 	for _, v := range own.Proved() {

@@ -21,15 +21,12 @@ import (
 const mostTries = 8
 
 func (b backend) TryEntries(ctx context.Context, first, last vsr.Op) (admin.Tried, error) {
-	var volumes []archived.Volume
-	b.enter(func() { volumes = b.node.Archive().Proved() })
-	at := archived.Search(volumes, first)
-	if at == len(volumes) || volumes[at].First > first {
+	v, found := b.archivedVolume(first)
+	if !found {
 		return admin.Tried{}, fmt.Errorf("%w: it does not have entry %d in the archive", admin.ErrNotFound, first)
 	}
 	ctx, cancel := context.WithTimeout(ctx, admin.TryTime)
 	defer cancel()
-	v := &volumes[at]
 	source, reached := (&stores{life: ctx}).direct(v.Store), make(chan bool, 1)
 	go func() { // beside the others, which may hang
 		_, err := source(catalog.Name, 0, 1)
@@ -84,6 +81,8 @@ func (b backend) GiveUp(ctx context.Context, encoded []byte) error {
 	g, err := archived.ReadGiveUp(encoded)
 	if err != nil {
 		return operatorError(err)
+	} else if err := b.lockLabels(g.Labels); err != nil {
+		return err
 	}
 	// The labels have keys, which the audit trail must not show.
 	given := map[string]any{"after": g.Losses[0].After, "through": g.Losses[len(g.Losses)-1].Through, "spans": len(g.Losses)}

@@ -51,6 +51,7 @@ func (s *server) serveLink(_ context.Context, c *conn) error {
 	}
 	defer s.enter(func() {
 		s.node.Disconnect(edge)
+		delete(s.archiveLocks.byLink, c)
 		s.copies.release(c.socket)
 	})
 
@@ -138,6 +139,9 @@ func (s *server) readLink(c *conn, out *sendQueue, edge *replica.Edge, relieved 
 			continue
 		case wire.TypeCarry:
 			err = s.carrier.take(frame)
+			continue
+		case wire.TypeArchiveLock:
+			err = s.takeArchiveLock(c, frame)
 			continue
 		case wire.TypeLockedKeys:
 			err = s.takeLockedKeys(frame)

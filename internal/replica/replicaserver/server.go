@@ -101,6 +101,8 @@ type server struct {
 	dropped     atomic.Uint64 // messages that found a peer's queue full
 	warnings    *rate.Limiter
 
+	archiveLocks archiveLocks
+
 	running sync.WaitGroup
 	halt    context.CancelCauseFunc
 	halted  <-chan struct{}
@@ -299,6 +301,7 @@ func (s *server) makeNode(life context.Context, disk *store.Store, found vsr.Rec
 	s.revocations.node, s.carrier, s.healer = s.node, newCarrier(s), newHealer(s)
 	s.node.Revocations().Recall(s.revocations.list.All())
 	s.loadLockedKeys()
+	s.loadArchiveLocks()
 }
 
 // startWork starts the goroutines by which the node stores and applies its log. They end with ctx.
@@ -328,6 +331,7 @@ func (s *server) start(ctx context.Context, l listeners) {
 	s.running.Go(func() { s.narrate(ctx) })
 	s.running.Go(func() { s.narrateRecovery(ctx) })
 	s.running.Go(func() { s.saveLockedKeys(ctx) })
+	s.running.Go(func() { s.keepArchiveLocked(ctx) })
 	s.running.Go(func() { s.eraseKeys(ctx) })
 	s.running.Go(func() { s.watchClocks(ctx) })
 	s.running.Go(func() { s.watchRegister(ctx) })

@@ -1,0 +1,77 @@
+package test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/salvage"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+func TestAHoledDiskIsSalvagedThoughOlderRecordsAreInTheArchive(t *testing.T) {
+	a, key := startEncryptedArchiving(t)
+	a.outgrowDisks()
+	a.eventually("the group has been offered a few volumes above its local floor", func() error {
+		a.write(1)
+		if list, _, err := a.Admin.Volumes(a.ctx()); err != nil || len(list.All()) < len(list.Proved())+4 {
+			return errors.Join(err, errors.New("it has not"))
+		}
+		return nil
+	})
+	a.awaitBackup(a.to, "--key", key)
+	a.must(a.endBackup(syscall.SIGTERM))
+	survivor, backedUp := a.Replicas[2], len(a.readings)
+	a.write(6)
+	for holed := a.status(survivor).Op + 2; a.status(survivor).Checkpoint < holed; {
+		a.write(1)
+	}
+	a.write(2)
+	commits := a.commitsOfReadings()
+	a.agree()
+	localFloor := wire.Commit(a.status(survivor).Archive.LocalFloor)
+	a.must(a.EachReplica((*local.Replica).Kill), a.Edges[0].Kill())
+
+	// The readings around the local floor are in the archive's volumes too. The last hole has writes that no backup has.
+	around := slices.IndexFunc(commits, func(c wire.Commit) bool { return c > localFloor })
+	for _, reading := range a.readings[around-2 : around+4] {
+		a.spoil(survivor, reading+" ")
+	}
+	a.spoil(survivor, a.readings[backedUp+4]+" ")
+	far, out, away := a.elsewhere(), filepath.Join(t.TempDir(), "next"), filepath.Join(t.TempDir(), "away")
+	line := []string{"salvage", "2", "--data", survivor.Data, "--out", out, "--timeout", "1s"}
+	a.must(os.Rename(a.to, away))
+	far.commandFails(line, "let this machine read the archive's store")
+	a.must(os.Rename(away, a.to))
+	var spans []lostSpan
+	for _, s := range commandJSON[salvage.Report](far, line...).Holes.Spans {
+		spans = append(spans, lostSpan{wire.Commit(s.After), wire.Commit(s.Through)})
+	}
+	left := a.outside(spans, commits)
+	if lost := len(a.readings) - len(left); lost == 0 || lost > 4 || slices.Contains(left, a.readings[backedUp+4]) {
+		t.Fatalf("it gives up %v, which have %d readings", spans, lost)
+	}
+
+	// The successor goes on: it archives to a store of its own, which is then whole.
+	a.cluster, a.gateways, a.to = a.launchSuccessor(out), nil, t.TempDir()
+	a.ready()
+	a.finishRestore()
+	a.expectReadingsOf("meters/", left)
+	a.background("backup", "--follow", "--keep", "1s", "--to", a.to)
+	a.eventually("the archive is on", func() error { _, err := a.tryCommand("retention", "--archive", a.to); return err })
+	a.write(400)
+	left = a.outside(spans, commits)
+	a.eventually("the new backup is whole", func() error { _, err := a.verifyBackup(a.to); return err })
+	a.command([]string{"archive", "switch", "--from", a.to})
+	a.must(a.Replicas[2].Kill(), a.Replicas[2].EmptyDisk(), a.Replicas[2].Start())
+	before, err := a.tryCommand(argv("consume meters/ --name billing --timeout 50s")...)
+	if err == nil || !strings.Contains(err.Error(), "--skip-released") {
+		t.Fatal(errors.Join(errors.New("billing is not told of the loss"), err))
+	}
+	expectReadings(t, "billing", before+a.command(argv("consume meters/ --name billing --skip-released --timeout 50s")), left)
+}
