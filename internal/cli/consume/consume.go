@@ -124,10 +124,11 @@ func (f *follower) run(cmd *cobra.Command, args []string) error {
 	} else if f.wake != "tcp" {
 		return fmt.Errorf("--wake is tcp or udp, not %q", f.wake)
 	}
+	f.span.ofBackup = cmd.Flags().Changed("from") || cmd.Flags().Changed("key")
 	if err := f.chooseStart(); err != nil {
 		return err
 	}
-	if cmd.Flags().Changed("from") || cmd.Flags().Changed("key") {
+	if f.span.ofBackup {
 		return f.printBackup(cmd, append(args, "")[0])
 	}
 	if err := f.configure(cmd, args); err != nil {

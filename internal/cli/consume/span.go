@@ -24,6 +24,7 @@ type span struct {
 	since, until time.Time
 	fell         []wire.Commit // see question.Settled
 	passed       [wire.MaxGroups]bool
+	ofBackup     bool // so it may begin where the backup does
 }
 
 var errSpanUntimed = errors.New("the records that release 0.1.0 stored have no times, and some may be of that time. " +
@@ -43,7 +44,7 @@ func (f *follower) chooseTimes(now time.Time) (err error) {
 	switch f.span.until, err = recordline.ParseSince(f.until, now); {
 	case err != nil:
 		return fmt.Errorf("--until: %w", err)
-	case f.since == "" || !f.span.until.After(f.span.since):
+	case f.since == "" && !f.span.ofBackup || !f.span.until.After(f.span.since):
 		return errors.New("--until needs an earlier --since")
 	case f.follow || f.cfg.Name != "" || f.after != "":
 		return errors.New("--until does not go with --follow, --name or --after")
