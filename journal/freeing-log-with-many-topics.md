@@ -24,6 +24,10 @@ Clearing reaches only as far as the last whole pass, and a size limit moves only
 
 The first version paced every filling disk. Behind a stopped consumer that frees nothing, and near a full disk it cost 32 visits for each write. It now paces only where the sweep is what holds the floor.
 
+Behind a size limit the passes must go on. With four million topics in 4 GiB they held a saturated load to about 50,000 writes a second on busy cores, which is twenty times that sizing's peak.
+
+Long steps at first held the ledger's lock for 16 ms at a time, and a returning consumer got 3,000 records a second until the pass ended. They are now taken in parts.
+
 ## What else held writes up
 
 - A full disk wrote a checkpoint at each rise of the floor, and trimming waited behind it. One of 16 MiB or more is now written only if trimming needs it.

@@ -108,7 +108,7 @@ A remedy renews its sender's allowance in full, and the end of the shortage or a
 
 Unread records hold the log while there is no room to [keep](../docs/reference/reading.md#kept-records) them, so whoever has yet to read a kept record may be the only one who can free the disk.
 Where such a reader would be refused, it can take a **turn**, and use its own allowance until the last sixteenth of a file system's reserve. Each turn is charged in full to another shared allowance, also an eighth of the reserve.
-With a budget of 4 GiB that lets in about 8,000 gateways at once, and 1,000 more after each pause. If more must read before the oldest records fit, raise `disk_budget` or discard records.
+With a budget of 4 GiB that lets in about 8,000 gateways at once, and 1,000 more after each pause. While gateways' records hold the log, each that catches up passes its turn on.
 
 The packet ids and PUBRECs of an MQTT subscriber at QoS 2 are admitted as its commits would be. A check stores them, so they do not wait behind its own messages.
 

@@ -35,11 +35,15 @@ type clearer struct {
 	size int // of the next step; 0 for the least
 }
 
+func (n *Node) hasManyTopics() bool {
+	return n.applied.gauges[capacity.Topics].Used >= n.config.ManyTopics
+}
+
 // wantsClearing reports whether a step is due.
 func (n *Node) wantsClearing(now time.Duration) bool {
 	t, a := n.term, &n.applied
 	// If a parcel is older than the stretch, that must be renewed first.
-	if k := &a.keeping; a.gauges[capacity.Topics].Used < n.config.ManyTopics || now < t.clearer.due || k.Through >= k.Swept || k.Through < a.archive.Local() || k.NeededFrom() < k.Through {
+	if k := &a.keeping; !n.hasManyTopics() || now < t.clearer.due || k.Through >= k.Swept || k.Through < a.archive.Local() || k.NeededFrom() < k.Through {
 		return false
 	}
 	s := n.budget.Space(0)
@@ -161,5 +165,7 @@ func (n *Node) endClearing(c *clearing, gained bool) {
 		t.clearer = clearer{due: now + clearingPause}
 	} else if n.term == t && n.wantsClearing(now) {
 		n.clear()
+	} else {
+		t.clearer.size = 0
 	}
 }

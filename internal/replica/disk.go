@@ -135,7 +135,7 @@ func (n *Node) fitRetention() {
 func (n *Node) sweepPace() int64 {
 	t, k := n.term, &n.applied.keeping
 	switch held := k.Behind(k.Through) - k.Behind(k.Swept); {
-	case n.applied.gauges[capacity.Topics].Used < n.config.ManyTopics:
+	case !n.hasManyTopics():
 	case held < n.config.DiskBudget/8 || k.Limit > 0 && k.Behind(0) > k.Limit/8*7:
 		return n.budget.Pace(t.fit.Pass, t.refusing)
 	case t.refusing:

@@ -117,6 +117,8 @@ func (n *Node) wantsIdleEntry(now time.Duration) bool {
 	s, waited := &t.sweep, now-t.proposed
 	takesPriority := func() bool { return n.standing(0).Overdraft < budget.PriorityShare }
 	switch {
+	case t.keeper.busy && t.clearer.size > 0:
+		return false // clearing frees log sooner, and would wait behind the sweep
 	case a.passes < s.hurry && a.sweeping || a.deleting:
 		return t.unapplied == nil
 	case a.passes < s.hurry:

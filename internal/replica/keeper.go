@@ -47,12 +47,16 @@ const (
 	minSample = 512
 	// They must seem to exceed the room by surveyDoubt: a wrong no stops every write, and a wrong yes only costs some copying.
 	surveyDoubt = 1.5
+	// crowdedDoubt takes its place within a file system's reserve, where a wrong yes can stop a reader too.
+	crowdedDoubt = 1.1
 	// Copies that would take more than futileShare of the log that they replace free nothing.
 	futileShare = 0.97
 
 	// Copies may use the end of a file system's reserve if they free the next stretch of log of the reserve over
 	// payingPart. That is long enough to hold a whole segment. They leave the reserve over untouchedPart.
 	payingPart, untouchedPart = 2, 40
+	// A segment is at most the reserve over segmentPart.
+	segmentPart = 3
 )
 
 // KeptLimit returns how many bytes of records may be kept within a disk budget.
@@ -123,13 +127,14 @@ type keepStep struct {
 	pause         time.Duration // after finding that it is blocked
 	crowded       bool          // see spaceToCopy
 	spent         bool          // see spentForCopies
-	free, reserve int           // of the fullest file system, if spent
+	free, reserve int           // of the fullest file system, if crowded
 
 	keeper  // as it is to be after the step
 	remains []logread.Remains
 	copied  int
 
 	archives bool // the group has an archive
+	early    bool // a pass over many topics is about to show much more of the log
 }
 
 // affords reports whether so many bytes may be copied to get past so many.
@@ -198,6 +203,7 @@ func (n *Node) runKeepStep(work func(*keepStep) error, limit int64) {
 	log := coldlog.NewLog(n.archivist.cache, n.applied.archive.List, n.machine.broker.NewDecoder(), n.disk, nil)
 	s := &keepStep{Keeping: n.applied.keeping, keeper: t.keeper, reader: n.machine.broker.NewReader(log), log: log, heldUp: t.heldUp, pause: keepPause}
 	s.archives = n.applied.archive.Store != ""
+	s.early = t.refusing && n.applied.sweeping && n.hasManyTopics() && s.Behind(s.Swept) > KeptLimit(limit)
 	if s.random = cmp.Or(s.random, n.host.Random()); s.Through < n.applied.archive.Local() {
 		s.pause = archivePause
 	}
@@ -281,7 +287,7 @@ func (s *keepStep) extend(until wire.Commit, now time.Duration) error {
 	s.blocked = after == s.Through || !affords && after > s.paid
 	makesWay := s.heldUp > s.Through && s.Behind(s.Through)-s.Behind(s.heldUp) <= 2*int64(s.room)
 	if !s.blocked && 2*s.copied > examined && after > s.surveyed && !makesWay {
-		fits, err := s.survey()
+		fits, err := s.survey(now)
 		if err != nil {
 			return err
 		}
@@ -308,7 +314,8 @@ func (s *keepStep) spare(until wire.Commit, most int64, now time.Duration) error
 // countCopies finds out whether a step that frees too little by itself begins a run of them that
 // is a remedy: all its copies fit in the space that is left, and then more than that can be trimmed.
 func (s *keepStep) countCopies(now time.Duration) error {
-	room, length := s.free-s.reserve/untouchedPart, s.reserve/payingPart
+	length := s.reserve / payingPart
+	room := min(s.free-s.reserve/untouchedPart, length/4*3)
 	s.countDue = now + 5*keepPause // it reads far more than a step does
 	r, err := s.reader.LogRemains(s.Through, s.Swept, room, room, length)
 	if err == nil && r.Examined >= length && len(r.Records) <= s.room {
@@ -320,11 +327,12 @@ func (s *keepStep) countCopies(now time.Duration) error {
 // survey estimates whether the unread records of the stretch ahead, which is twice
 // as long as the room for them, would fit. If not, they would hold the log in the
 // end all the same, and copying the first of them would only cost the writers.
-func (s *keepStep) survey() (fits bool, err error) {
+func (s *keepStep) survey(now time.Duration) (fits bool, err error) {
 	behind := s.Behind(s.Through)
 	end := min(max(s.Reaching(behind-2*int64(s.room)), s.Through+1), s.Swept)
 	length := max(1, behind-s.Behind(end))
 	var unread float64 // the part of the stretch
+	var peak float64   // the most space that its copies would take, less the log that can be trimmed by then
 	for i := range int64(surveySamples) {
 		// Evenly by bytes: by commit numbers, small records would count for too much.
 		after := min(max(s.Reaching(behind-(length*i+int64(s.random%uint64(length)))/surveySamples), s.Through), end-1)
@@ -334,15 +342,23 @@ func (s *keepStep) survey() (fits bool, err error) {
 		}
 		// Each sample counts alike, though one that falls in a large record examines all of it.
 		unread += float64(len(r.Records)) / float64(max(1, r.Examined)) / surveySamples
+		peak = max(peak, unread*float64(length)-float64(max(0, length*(i+1)/surveySamples-int64(s.reserve/segmentPart))))
 	}
 	// Nor is anything gained by moving a whole log of unread records, and on a full file system that would use up the reserve.
-	// An archive would take the copies as well, where no index finds them.
-	futile := end == s.Swept && (s.crowded && unread > futileShare || s.archives && 2*unread > 1)
+	// An archive would take the copies as well, where no index finds them. And a stretch that the sweep has cut short shows too little.
+	futile := end == s.Swept && (s.early || s.crowded && unread > futileShare || s.archives && 2*unread > 1)
 	fits = !futile && unread*float64(length) <= surveyDoubt*float64(s.room)
+	// Copies that stop halfway for lack of space are worse than none. They take what a reader needs for its steps, and reading them frees no log.
+	if fits && s.crowded && !s.spent && (peak > float64(s.free-s.reserve/8) || unread*float64(length) > crowdedDoubt*float64(s.room)) {
+		if s.Through >= s.paid && now >= s.countDue {
+			err = s.countCopies(now)
+		}
+		fits, end = s.Through < s.paid, s.paid
+	}
 	if fits {
 		s.surveyed = end
 	}
-	return fits, nil
+	return fits, err
 }
 
 // renew copies the oldest parcels of those that lie at or before a commit number.

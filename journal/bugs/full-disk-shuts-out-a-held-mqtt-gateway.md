@@ -19,7 +19,9 @@ Each connection of that gateway ended with "no session was made in 20s".
 | Charge each command to a shared allowance | Not built. A fleet would spend it all on CONNECTs, and none would reach its commit. |
 | **Charge each reader's whole allowance to a shared one, once** | A reader that begins can finish, and one that reconnects without end takes no other's turn. Of 400 gateways, 16 were served, for 5% of the reserve. |
 
-**Limit.** Turns go to whoever asks first, since the primary does not know how many bytes each reader would free. A budget of 4 GiB has about 8,000 at once, and 1,000 more after each pause. If more gateways than that must read before the oldest records fit, an operator has to make room.
+**Limit.** Turns go to whoever asks first, since the primary does not know how many bytes each reader would free. A budget of 4 GiB has about 8,000 at once, and 1,000 more after each pause.
+
+**Second fix.** So a broadcast to more gateways than that, which had yet to subscribe, needed an operator. While gateways' records hold the log, one that catches up now passes its turn on: all of it while the file systems have room, and otherwise what it has not spent. In `TestAFleetThatHasYetToSubscribeDrainsAFullDisk` 750 gateways then free the disk, where 625 of 900 were still shut out after 20 s. Their steps may take the log past its budget until it is trimmed.
 
 **Test.** `TestAnMQTTGatewayWhoseHeldRecordsAreKeptFreesAFullDisk` in the simulator, `internal/replica/backlog_test.go`, and two planted bugs. With the fix applied to `77a20f4f`, the seed runs alike until the gateway is let in, and passes.
 

@@ -16,5 +16,7 @@
 
 In the store's test a step takes 19 bytes alone, 22 among 20 gateways, and 11 to 15 in batches. Finding picks among 5,000 gateways ran at only 11 MB/s on a busy machine, so the store does it only on a tight disk.
 
-- **Not mended:** In the last row four tenths of the reserve are left. Keeping one segment's records takes three tenths, and passes the share at which the reader has only its allowance. Records that are smaller than their steps still grow the log. Ending that needs entries to be dropped from the middle of the log: see [the options](../owning-the-reserve.md#awaited-commits).
-- **Tests:** `TestReadersStepsTakeLittleDiskHoweverTheyAlternate` in `internal/replica/store`, and `TestASlowReaderOfKeptRecordsDoesNotHaveThemCopiedIntoTheReserve` in `internal/replica`.
+- **Third cause,** of the last row: Four tenths of the reserve are left there. The keeper began to copy the backlog, and ran out of space before it had passed a segment. Reading those copies freed nothing, and from 80% of the reserve the reader had only its allowance.
+- **Second fix:** Within a reserve the keeper copies a mostly unread stretch only if its samples show that the whole run fits, with an eighth of the reserve to spare. The reader that holds the log goes on to 90%. Of 16 backlogs in a unit test, 9 stalled before, 9 with the higher share alone, and none with both. This was not run on real processes.
+- **Not mended:** Records that are smaller than their steps still grow the log. Ending that needs entries to be dropped from the middle of the log: see [the options](../owning-the-reserve.md#awaited-commits).
+- **Tests:** `TestAGatewayReadsItsBacklogAtQoS2OnAFullFileSystem`, `TestReadersStepsTakeLittleDiskHoweverTheyAlternate` in `internal/replica/store`, and `TestASlowReaderOfKeptRecordsDoesNotHaveThemCopiedIntoTheReserve` in `internal/replica`.

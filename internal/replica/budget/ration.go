@@ -24,7 +24,7 @@ const (
 	// From consumersShare on, consumers' commands are refused, except
 	// those of the consumer whose unread record is the oldest.
 	consumersShare = 0.8
-	// From operatorsShare on, operators' changes are refused unless they are remedies.
+	// From operatorsShare on, operators' changes are refused unless they are remedies. The steps of the reader that holds the log then need its allowance.
 	operatorsShare = 0.9
 )
 
@@ -44,11 +44,12 @@ type Ration struct {
 	credentials allowances
 	consumers   allowance // of all that do not hold the log, so that they leave room for priority writes
 	turns       allowance // see takesTurn
+	returned    int64     // what finished turns have given back
 }
 
 // Renew makes every allowance whole. It is for the end of a shortage.
 func (r *Ration) Renew() {
-	r.credentials, r.consumers, r.turns = allowances{}, allowance{}, allowance{}
+	r.credentials, r.consumers, r.turns, r.returned = allowances{}, allowance{}, allowance{}, 0
 }
 
 // Holders lists the credentials that are refused for what they hold, largest first.
@@ -77,6 +78,9 @@ func (r *Ration) Admits(s *Standing, cmd *wire.Command, a *broker.Appraisal) boo
 	if s.Full && cmd.Gateway && cmd.Kind == wire.KindPosition && (a.Use == broker.Frees || a.Use == broker.Acknowledges) {
 		*r.ofReader(wire.ReaderOf(wire.KeyOf(string(cmd.Name)))) = allowance{} // it is not stuck, though at QoS 2 each command is handed over twice
 	}
+	if a.Relieves && s.Full {
+		r.endTurn(s, own())
+	}
 	switch {
 	case a.Use == broker.NoUse:
 		return false
@@ -98,7 +102,7 @@ func (r *Ration) Admits(s *Standing, cmd *wire.Command, a *broker.Appraisal) boo
 	switch a.Use {
 	case broker.Frees:
 		// Its reader waits for it. With records smaller than a commit, the log must then grow before it can shrink.
-		return !s.reaches(consumersShare) || allowed()
+		return !s.reaches(operatorsShare) || allowed()
 	case broker.Unblocks:
 		return allowed()
 	case broker.Begins, broker.Advances:
@@ -115,8 +119,26 @@ func (r *Ration) Admits(s *Standing, cmd *wire.Command, a *broker.Appraisal) boo
 // may be the only one that can free the disk, but a whole fleet may have a kept record each. So they share an allowance,
 // which pays once for all that a reader's own allows it: those that begin can finish, and a broken one takes no other's turn.
 func (r *Ration) takesTurn(s *Standing, own *allowance, gateway bool) bool {
-	own.hasTurn = own.hasTurn || r.turns.spend(s.Now, allowanceSize(s.Reserve, gateway), s.Reserve/8)
+	size := allowanceSize(s.Reserve, gateway)
+	if !own.hasTurn && gateway && r.returned >= size {
+		own.hasTurn, r.returned = true, r.returned-size
+	}
+	own.hasTurn = own.hasTurn || r.turns.spend(s.Now, size, s.Reserve/8)
 	return own.hasTurn
+}
+
+// endTurn passes on the turn of a gateway that has done its part in freeing the log, since all the others must do theirs too.
+// Within a file system's reserve it passes on only what the gateway has not spent.
+func (r *Ration) endTurn(s *Standing, own *allowance) {
+	if !own.hasTurn {
+		return
+	}
+	switch own.hasTurn = false; {
+	case s.Leeway == health.Ample:
+		r.returned += allowanceSize(s.Reserve, true)
+	case own.pauses == 0:
+		r.returned += max(0, allowanceSize(s.Reserve, true)-own.spent)
+	}
 }
 
 // chargeReaders divides the cost of an edge's hand-over among its gateways, and reports whether any of them had an allowance left.

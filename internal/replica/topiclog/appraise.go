@@ -51,6 +51,8 @@ type Appraisal struct {
 	// Early says that its sender has yet to read a record that is kept, or lies in the oldest part of the log.
 	// Others' records may hold the log only because there is no room to keep them until that one is read.
 	Early bool
+	// Relieves says that a gateway has caught up with the oldest records, while gateways are what holds the log.
+	Relieves bool
 	// Waning is the session of a submit that is no keep-alive, if a third of its lease has passed.
 	Waning wire.SessionID
 }
@@ -63,6 +65,16 @@ func (st *State) HoldsLog(owner string) bool {
 	}
 	c := st.consumers.slowestOf(st.topics.name(f.topic))
 	return c != nil && c.owner == owner
+}
+
+// gatewayHoldsLog reports whether the oldest record that holds the log waits for a gateway.
+func (st *State) gatewayHoldsLog() bool {
+	f := st.retention.sweep.done
+	if f.topic == 0 {
+		return false
+	}
+	c := st.consumers.slowestOf(st.topics.name(f.topic))
+	return c != nil && c.gateway != "" || st.follows.holding(st.topics.name(f.topic), st.entry.Format) != nil
 }
 
 // hasRecordAhead reports whether a position has yet to pass a record that the sweep has seen.
@@ -222,7 +234,9 @@ func (r Appraiser) position(p *wire.Position) Appraisal {
 		a = r.Reader()
 	case !r.st.release.ledger.hasRecordAhead(c):
 	case isNear:
-		return Appraisal{Use: Frees, Passes: r.bytesPassed(c, p), Strides: r.catchesUp(c, p)}
+		a = Appraisal{Use: Frees, Passes: r.bytesPassed(c, p), Strides: r.catchesUp(c, p)}
+		a.Relieves = a.Strides && c.gateway != "" && p.Op == wire.PositionAdvance && r.st.gatewayHoldsLog()
+		return a
 	case c.gateway != "":
 		a.Use = Acknowledges
 	case p.Op == wire.PositionAdvance:

@@ -11,7 +11,9 @@ import (
 // topics of the oldest stretch of log to be visited, out of turn. It then keeps what remains there, which lets the floor rise.
 
 // VisitSoon has the sweep visit some topics at the end of the running entry. Their numbers must rise, and need not be in use.
-func (st *State) VisitSoon(topics []flat.Ref) { st.asked = append(st.asked, topics) }
+func (st *State) VisitSoon(topics []flat.Ref) {
+	st.asked = slices.AppendSeq(st.asked, slices.Chunk(topics, sweepStep)) // readers wait while the ledger takes each part
+}
 
 // visitAsked releases no more than the pass that is under way would, and leaves that pass as it is.
 func (st *State) visitAsked() {

@@ -97,7 +97,11 @@ func (st *State) Retain(size int, empty bool) {
 			mostNew = share(sweepAtEase) + size/bytesPerNewLeaf
 		}
 		paced := st.pacedStep(size, empty)
-		st.releaseTopics(max(n, paced), max(mostNew, paced))
+		st.releaseTopics(max(n, min(paced, sweepStep)), max(mostNew, paced))
+		// Readers wait while the ledger is changed, so a long step is taken in parts.
+		for paced -= sweepStep; paced > 0 && st.Sweeping(); paced -= sweepStep {
+			st.releaseTopics(min(paced, sweepStep), sweepStep)
+		}
 		st.visitAsked()
 		return
 	}

@@ -1,0 +1,100 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// The records of far more gateways than have a turn hold the log, and everybody else has read theirs.
+func TestAFleetThatHasYetToSubscribeDrainsAFullDisk(t *testing.T) {
+	t.Parallel()
+	l, billing := stoppedConsumer(t, backlogBudget, 0)
+	var fleet []follower
+	var topics []string
+	for i := range 1000 {
+		fleet = append(fleet, follower{name: fmt.Sprint("valve-", i), prefix: fmt.Sprint("valves/", i, "/"), gateway: true})
+		topics = append(topics, fleet[i].prefix+"open")
+	}
+	l.issue(fleet...)
+	l.writeUnread(int64(len(fleet))*backlogRecord, topics...)
+	l.fill()
+	billing.do(l, wire.PositionAdvance, l.state.Commit)
+	l.shrinkBudget(0.72)
+	fleet = fleet[100:] // the others stay offline
+	slices.Reverse(fleet)
+	for round := 0; l.node.applied.Full; round++ {
+		if round == 20 {
+			t.Fatalf("%d gateways have yet to get in", len(fleet))
+		}
+		fleet = slices.DeleteFunc(fleet, func(f follower) bool {
+			return l.node.applied.Full && f.connectMQTT(l) == wire.Registered &&
+				f.do(l, wire.PositionOpen, 0) == wire.OK && f.do(l, wire.PositionAdvance, l.state.Commit) == wire.OK
+		})
+		l.pass(time.Second)
+	}
+	l.expectRoom(t)
+}
+
+// A gateway takes three steps for each command at QoS 2. Its backlog is a little too large to be kept, billing has read
+// the rest of the log, and priority writes have used their share of the file systems' reserves.
+func TestAGatewayReadsItsBacklogAtQoS2OnAFullFileSystem(t *testing.T) {
+	for _, c := range []struct{ size, percent int }{{30, 18}, {30, 28}, {200, 20}, {200, 22}} {
+		t.Run(fmt.Sprintf("%d bytes each in %d%% of the budget", c.size, c.percent), func(t *testing.T) {
+			t.Parallel()
+			const budget = 8 << 20
+			l, billing := stoppedConsumer(t, budget, budget*7/8)
+			valve := follower{name: "valve", prefix: "valves/", gateway: true}
+			l.issue(valve)
+			expect(t, "its open", valve.do(l, wire.PositionOpen, 0), wire.OK)
+			var commits []wire.Commit
+			for request := wire.RequestNum(1); len(commits)*(c.size+70) < budget*c.percent/100; request += 8 {
+				commands := submitOf("control", request, c.size, slices.Repeat([]string{"valves/1"}, 8)...)
+				commands.Priority = true
+				expect(t, "commands", l.outcome(l.settle(commands)), wire.Applied)
+				for i := range wire.Commit(8) {
+					commits = append(commits, l.node.Status().Number-7+i)
+				}
+				l.pass(TickInterval)
+			}
+			for i := 0; l.write(fmt.Sprint("meter-", i), 1, budget/500) == wire.Applied; i++ {
+				l.pass(2 * TickInterval)
+				billing.do(l, wire.PositionAdvance, l.node.Status().Number)
+			}
+			l.useReserve(priorityShare)
+			billing.do(l, wire.PositionAdvance, l.node.Status().Number)
+			l.pass(settleTime)
+			expect(t, "the disk is full", l.node.applied.Full, true)
+
+			revises := valve.connectAtQoS2(l)
+			for read, refused := 0, 0; l.node.applied.Full; l.pass(TickInterval) {
+				if read < len(commits) && revises() && revises() && valve.do(l, wire.PositionAdvance, commits[read]) == wire.OK {
+					read++
+				} else if l.pass(time.Second); refused == 30 {
+					t.Fatalf("it has stalled after %d of %d commands, at %+v", read, len(commits), l.node.Status().Room)
+				} else {
+					refused++
+				}
+			}
+		})
+	}
+}
+
+// connectAtQoS2 returns a function that stores a step of a delivery, and reports whether that was taken at once.
+func (f follower) connectAtQoS2(l *link) (revises func() bool) {
+	session := wire.MQTTCommand{Client: 1, Persistent: true}
+	command := func(s wire.Submit) wire.Command {
+		s.MQTT = session.Append(nil)
+		return wire.Command{Kind: wire.KindSubmit, Gateway: true, Name: []byte(f.name), Body: s.AppendBody(nil)}
+	}
+	id := l.ask(command(wire.Submit{Nonce: wire.KeyOf(f.name), Since: l.node.Status().Number, Window: 1})).Session
+	return func() bool {
+		session.Checks, session.Sends, session.Revision = true, true, session.Revision+1
+		var a wire.Answer
+		frame := l.answers[l.settle(command(wire.Submit{Session: id}))]
+		return frame != nil && a.Decode(frame.Body()) == nil && a.Result == wire.OK
+	}
+}
