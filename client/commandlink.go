@@ -24,12 +24,13 @@ var errCommandLater = errors.New("the cluster said to retry later: it is overloa
 
 // A commandCaller has a commander's requests answered, over one connection at a time.
 type commandCaller struct {
-	mu       sync.Mutex
-	edges    edges
-	current  *commandLink
-	patience time.Duration
-	token    uint64
-	err      error // why no further connection is made
+	mu      sync.Mutex
+	edges   edges
+	current *commandLink
+	// patience is for an answer, and pulse for any frame. Each doubles when it runs out, so an outage leaves no long wait at a frozen edge.
+	patience, pulse time.Duration
+	token           uint64
+	err             error // why no further connection is made
 }
 
 // A commandLink is one connection.
@@ -38,8 +39,9 @@ type commandLink struct {
 	ctx     context.Context // ends with the connection
 	cancel  context.CancelFunc
 	frames  chan []byte
-	waiting map[uint64]chan *wire.FleetAnswer // by token; guarded by the caller, as is heard
+	waiting map[uint64]chan *wire.FleetAnswer // by token; guarded by the caller, as are heard and spoke
 	heard   time.Time
+	spoke   time.Time // with a frame of any kind
 }
 
 // ask implements commanding.Asker.
@@ -72,10 +74,10 @@ func (l *commandCaller) try(ctx context.Context, m wire.FleetRequest) (a *wire.F
 		l.connect()
 	}
 	l.token++
-	link, patience := l.current, max(l.patience, commandSilence)
+	link, patience, pulse := l.current, max(l.patience, l.pulse, commandSilence), max(l.pulse, commandSilence)
 	m.Token, link.waiting[l.token] = l.token, answers
 	l.mu.Unlock()
-	a = link.exchange(ctx, m.Append(nil), answers, patience)
+	a = link.exchange(ctx, m.Append(nil), answers, patience, pulse)
 	l.mu.Lock()
 	delete(link.waiting, m.Token)
 	return a, l.edges.trouble, nil
@@ -113,8 +115,8 @@ func (k *commandLink) run(transport Transport, addr string) {
 	k.Closed(err)
 }
 
-func (k *commandLink) exchange(ctx context.Context, frame []byte, answers chan *wire.FleetAnswer, patience time.Duration) *wire.FleetAnswer {
-	check := time.NewTicker(patience / 4)
+func (k *commandLink) exchange(ctx context.Context, frame []byte, answers chan *wire.FleetAnswer, patience, pulse time.Duration) *wire.FleetAnswer {
+	check := time.NewTicker(pulse / 4)
 	defer check.Stop()
 	for frames, began := k.frames, time.Now(); ; {
 		select {
@@ -127,25 +129,33 @@ func (k *commandLink) exchange(ctx context.Context, frame []byte, answers chan *
 		case <-k.ctx.Done():
 			return nil
 		case <-check.C:
-			k.leaveIfSilent(began, patience)
+			if k.leaveIfSilent(began, patience, pulse); frames == nil && patience > pulse {
+				frames, frame = k.frames, new(wire.Ping).Append(nil)
+			}
 		}
 	}
 }
 
-func (k *commandLink) leaveIfSilent(asked time.Time, patience time.Duration) {
+func (k *commandLink) leaveIfSilent(asked time.Time, patience, pulse time.Duration) {
+	var waited time.Duration
 	k.caller.mu.Lock()
-	silent := min(time.Since(k.heard), time.Since(asked)) >= patience
-	if silent {
-		k.caller.patience = min(2*patience, longestCommandSilence)
+	switch {
+	case !k.spoke.IsZero() && min(time.Since(k.heard), time.Since(asked)) >= patience:
+		waited, k.caller.patience = patience, min(2*patience, longestCommandSilence)
+	case min(time.Since(k.spoke), time.Since(asked)) >= pulse:
+		waited, k.caller.pulse = pulse, min(2*pulse, longestCommandSilence)
 	}
 	k.caller.mu.Unlock()
-	if silent {
-		k.Closed(fmt.Errorf("no answer for %v", patience))
+	if waited != 0 {
+		k.Closed(fmt.Errorf("no answer for %v", waited))
 	}
 }
 
 // Frame implements [Receiver].
 func (k *commandLink) Frame(frame []byte) {
+	k.caller.mu.Lock()
+	k.spoke = time.Now()
+	k.caller.mu.Unlock()
 	switch f := wire.Frame(frame); f.Type() {
 	case wire.TypeError:
 		refusal := new(wire.Error)
@@ -158,7 +168,7 @@ func (k *commandLink) Frame(frame []byte) {
 		}
 		k.caller.mu.Lock()
 		defer k.caller.mu.Unlock()
-		k.heard, k.caller.patience = time.Now(), 0
+		k.heard, k.caller.patience, k.caller.pulse = time.Now(), 0, 0
 		k.caller.edges.succeeded()
 		if answers := k.waiting[a.Token]; answers != nil {
 			answers <- a

@@ -159,9 +159,10 @@ func (c *Consumer) perform(group, i int, effects *consumer.Effects) {
 			addr = l.edges.next()
 		}
 		l.stream = &stream{consumer: c, group: group, track: i, cancel: cancel}
-		// After a silence the link or the edges are more likely slow, and more handshakes would make that worse.
-		if ctx = l.edges.succession.within(ctx); !c.bulk && i == 0 && l.silences == 0 {
-			go (&hedge{stream: l.stream}).run(ctx, l.edges.transport, l.edges.upcoming())
+		// After a silence a listener's link or edges are more likely slow, and more handshakes would make that worse.
+		// Any other consumer needs a hedge once its silences have made it wait long for a greeting.
+		if ctx = l.edges.succession.within(ctx); i == 0 && (!c.bulk && l.silences == 0 || c.bulk && l.silences > 1) {
+			go (&hedge{stream: l.stream, frugal: c.bulk}).run(ctx, l.edges.transport, l.edges.upcoming())
 		} else {
 			go l.stream.dial(ctx, l.edges.transport, addr)
 		}

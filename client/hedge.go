@@ -6,10 +6,16 @@ import (
 	"time"
 )
 
-// A hedge is a listener's dial. A frozen edge's kernel takes a connection, and then nothing
-// happens. So after slowHandshake the next edge is dialled too, and the first to answer is kept.
+// silentHandshake is how long a consumer that has met many silences gives a dial to bring its first byte, before it adds another.
+const silentHandshake = 4 * time.Second
+
+// A hedge is a dial of several edges. A frozen edge's kernel takes a connection, and then nothing
+// happens. So after a while the next edge is dialled too, and the first to answer is kept.
 type hedge struct {
 	stream *stream
+	// frugal says that the link may be too slow for several handshakes, so none is added once a byte has come.
+	frugal bool
+	heard  atomic.Bool
 	winner atomic.Pointer[bet]
 }
 
@@ -20,13 +26,17 @@ type bet struct {
 }
 
 func (h *hedge) run(ctx context.Context, transport Transport, addrs []string) {
+	stagger := slowHandshake
+	if h.frugal {
+		stagger = silentHandshake
+	}
 	for _, addr := range addrs {
 		go (&bet{h, addr}).dial(ctx, transport)
 		select {
-		case <-time.After(slowHandshake):
+		case <-time.After(stagger):
 		case <-ctx.Done():
 		}
-		if ctx.Err() != nil || h.winner.Load() != nil {
+		if ctx.Err() != nil || h.winner.Load() != nil || h.frugal && h.heard.Load() {
 			return
 		}
 	}
@@ -72,7 +82,7 @@ func (b *bet) Closed(err error) {
 
 // arriving implements arrivalWatcher.
 func (b *bet) arriving() {
-	if b.winner.Load() == b {
+	if b.heard.Store(true); b.winner.Load() == b || b.frugal && b.winner.Load() == nil {
 		b.stream.arriving()
 	}
 }

@@ -5,4 +5,5 @@
 - **Cause, from reading:** A commander doubles its patience at each silent edge, from 2 s. After 30 s of an outage it gives the next edge 32 s, and that one was in the site that was cut off.
 - **Fix:** An edge that is cut off [closes a connection](../../docs/internals/edges.md#dismissing-clients) that awaits an answer about a fleet command.
 - **Test:** `TestACommanderDoesNotWaitAtAnEdgeThatIsCutOff` in `internal/edge`.
-- **What remains:** An edge that is frozen or off can still take that long, once, after an outage of the whole group.
+- **Second fix:** A frozen edge could still take that long after an outage of the group. The commander now has two limits: one for an answer, and one for any frame, with pings. Only silent edges raise the second: `TestAfterAnOutageAFrozenEdgeCostsAConsumerOrACommanderOnlySeconds`.
+- **What remains:** After all edges have been silent for long, a frozen one can cost up to a minute, once.

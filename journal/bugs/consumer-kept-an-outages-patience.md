@@ -7,7 +7,8 @@
   A dial gets at most 40 s, since an edge allows a handshake 25.
 - **Tests:** `TestAnOutageLeavesNoLongPatience` and `TestASlowLinkKeepsItsPatience`, and `test_moving.py` for Python.
 
-## Still open
+## The two waits that were left
 
-A dial that meets a frozen edge before any edge has spoken again takes up to 40 s. Dialling others beside it would end that, but could keep a very slow link from finishing any handshake.
-Edges that greet and then stay silent throughout an outage still raise the limit to 160 s, until one answers.
+- **A dial that met a frozen edge** before any edge had spoken again took up to 40 s. Another edge is now dialled beside it once it has brought no byte for 4 s, or 5 s in Python. A slow link brings bytes, so it gets no further handshake: `TestAfterAnOutageAFrozenEdgeCostsAConsumerOrACommanderOnlySeconds`.
+- **Edges that greeted and stayed silent** raised the limit to 160 s. Capping it after a quick handshake was not chosen, since an edge that waits for a slow replica is as silent, and a new connection starts that read again. While the limit is raised and the handshake was quick, the consumer pings, and leaves an edge that does not answer: `TestAfterAnOutageItLeavesAFrozenEdgeSoonAndWaitsAtOneThatAnswersPings`, and `test_moving.py`.
+- **Cost:** a ping every 2.5 s of such a silence. A link whose handshake takes over 0.6 s keeps the long patience, and so does a Go transport of the program's own.

@@ -47,6 +47,7 @@ class _Part:
         self.wanted = self.stored = Place()  # For the named position.
         self.cluster = ""  # Of wanted.
         self.storing_since = 0.0
+        self.yields_until = 0.0  # As far after the end of its last commit as that took.
         self.refusal: Exception | None = None  # Of the last commit.
 
 
@@ -204,7 +205,7 @@ class Merge:
         first = [group for group, part in enumerate(self._parts) if part.recheck_by and part.arrived > since]
         for group in first + [(self._turn + 1 + step) % len(self) for step in range(len(self))]:
             part = self._parts[group]
-            if (batch := part.batch) is None:
+            if (batch := part.batch) is None or (group not in first and self._yields(part)):
                 continue
             if group not in first:
                 self._turn = group
@@ -226,6 +227,12 @@ class Merge:
                 caught_up=caught_up, cursor=cursor, group=writer, served_by=group, groups=len(self)
             )
         return None
+
+    def _yields(self, part: _Part) -> bool:
+        """Tell whether another group goes first, so that slow commits do not set every group's pace."""
+        return time.monotonic() < part.yields_until and any(
+            other.batch is not None and other.yields_until < part.yields_until for other in self._parts
+        )
 
     def _cursor(self, cluster: str) -> Cursor:
         """Return the place after the batches that have been taken."""
@@ -279,6 +286,8 @@ class Merge:
         def done(error: Exception | None) -> None:
             outdated = (wanted, cluster) != (part.wanted, part.cluster)  # A later commit has its own outcome.
             part.storing, part.refusal = False, self._fenced or (None if outdated else error)
+            now = time.monotonic()
+            part.yields_until = now + min(now - part.storing_since, _STOPPED_AFTER)
             if outdated and (error or part.stored == wanted):
                 self._store(part)
 

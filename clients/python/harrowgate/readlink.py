@@ -30,7 +30,7 @@ _LOOK_UP_SECONDS = 60.0  # Longer than a resolver takes to try all its name serv
 _MAX_DOUBLING = 5
 _LONGEST_DIAL = 40.0  # More than an edge allows a handshake.
 _DENIED_AFTER = 2.0  # For so many seconds all edges must know of fewer groups than a cursor has.
-_ERROR, _CHOOSE, _GROUPS = 7, 27, 28
+_PONG, _ERROR, _CHOOSE, _GROUPS = 6, 7, 27, 28
 _BARRED = (4, 5)  # The error codes forbidden and revoked.
 _HEADER = struct.Struct("<IBB")
 
@@ -108,6 +108,8 @@ class ReadLink:
         self._heard = self._until = 0.0  # When the socket was last ready, and when the present call ends.
         self._silences = self._silent_dials = 0  # The latter are those since an edge last spoke.
         self._dialled = 0.0
+        self._quick = False  # The present connection's handshake was, so its edge can be judged by pings.
+        self._pinged = self._ponged = self._heard_before_ping = 0.0
         self._mid_frame = False  # Some bytes of a frame have come, if only part of a TLS record.
         # A gateway pays for each byte, and a move discards the unfinished answer.
         self.trickle = Trickle(1 if context.own.rights[0].endswith("/gateway") else len(edges))
@@ -230,6 +232,7 @@ class ReadLink:
         self._rivals.close()
         # An answer may need far longer than a handshake.
         self._heard_after(self._heard - self._dialled, kept=self._silences - self._silent_dials)
+        self._quick = self._heard - self._dialled < PATIENCE / 8
         cluster, self.fresh = connection.greeting.cluster.hex(), True
         if self._pinned and self.cluster and cluster != self.cluster:
             if self._choice and self._choice[1] > 1:
@@ -254,7 +257,7 @@ class ReadLink:
             return None
         self._check_interrupted()
         others, due = self._edges[1 : 1 + rivals.MOST], min(due, self._until)
-        stagger = rivals.STAGGER * self._patience() / PATIENCE
+        stagger = min(rivals.STAGGER * self._patience() / PATIENCE, PATIENCE)
         while True:
             begun = self._rivals.begun
             dial_at = self._heard + (begun + 1) * stagger if begun < len(others) else math.inf
@@ -322,8 +325,18 @@ class ReadLink:
                 if time.monotonic() < self._until:
                     raise
         events = selectors.EVENT_READ | (selectors.EVENT_WRITE if connection.outgoing else 0)
-        if not self._wait(events, due, "its answer has yet to come"):
-            raise TimeoutError("no answer in time")
+        # An edge that waits for a slow replica is as silent as a frozen one, but answers a ping.
+        quiet_since, ping_at = max(asked.held_until, self._heard, self._ponged), math.inf
+        if self._quick and self._patience() > PATIENCE:
+            if self._pinged > quiet_since:
+                due = min(due, self._pinged + PATIENCE / 2)
+            else:
+                ping_at = quiet_since + PATIENCE / 2
+        if not self._wait(events, min(due, ping_at), "its answer has yet to come"):
+            if due <= ping_at:
+                raise TimeoutError("no answer in time")
+            self._pinged, self._heard_before_ping = time.monotonic(), self._heard
+            connection.outgoing.append(memoryview(wire.ping(0)))
         if len(self._incoming) >= _HEADER.size and self._incoming[_HEADER.size - 1] == asked.question.answer:
             asked.held_until = min(asked.held_until, self._heard)  # It has begun.
 
@@ -358,6 +371,8 @@ class ReadLink:
         kind, body, self._incoming = data[_HEADER.size - 1], bytes(data[_HEADER.size :]), bytearray()
         self._mid_frame = False
         self.trickle.received(len(data))
+        if kind == _PONG:  # It is no sign of the answer.
+            self._ponged, self._heard = time.monotonic(), self._heard_before_ping
         if kind == _ERROR and body:
             raise EdgeError(wire.Error(body[0], body[1:].decode(errors="replace")))
         if kind == _GROUPS and body:

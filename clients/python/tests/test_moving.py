@@ -7,10 +7,10 @@ from collections.abc import Callable
 from typing import Any
 from unittest import mock
 
-from harrowgate import readlink
+from harrowgate import readlink, wire
 from harrowgate.groups import Told
 
-_KIND = 11
+_PONG, _KIND = 6, 11
 _QUICK = 50e6  # Bytes a second.
 
 
@@ -21,6 +21,7 @@ class Edges:
         self.now, self.dials, self.size = 0.0, 0, 0
         self.rate: Callable[[int], float] = lambda _: _QUICK  # By the number of the dial.
         self.handshake = self.delay = 0.1  # Until the greeting, and until an answer's first byte.
+        self.pongs = True
         self._unsent, self._arrived, self._due = b"", b"", math.inf
         test.enterContext(mock.patch.object(readlink, "time", monotonic=lambda: self.now))
         test.enterContext(mock.patch.object(readlink, "Connection", self._dial))
@@ -49,7 +50,10 @@ class Edges:
         connection.advance = lambda: setattr(connection, "awaited", 0)
 
         def flush() -> None:
-            if connection.outgoing:
+            if connection.outgoing == [wire.ping(0)]:
+                connection.outgoing.clear()
+                self._arrived += readlink.frame_of(_PONG, bytes(16)) if self.pongs else b""
+            elif connection.outgoing:
                 connection.outgoing.clear()
                 self._unsent, self._due = readlink.frame_of(_KIND, bytes(self.size)), self.now + self.delay
 
@@ -149,3 +153,11 @@ class MovingTest(unittest.TestCase):
         edges.delay = 30
         edges.fetch()
         self.assertAlmostEqual(edges.fetch(), 30, delta=1)
+
+    def test_after_an_outage_it_soon_leaves_an_edge_that_greets_and_freezes(self) -> None:
+        edges = Edges(self)
+        edges.delay = math.inf
+        self.assertRaises(TimeoutError, edges.fetch, timeout=600)
+        self.assertLess(edges.dials, 12)
+        edges.pongs = False
+        self.assertLess(self.stay_at_a_frozen_edge(edges), 7)

@@ -111,3 +111,24 @@ func TestASlowLinkKeepsItsPatience(t *testing.T) {
 		t.Errorf("after an answer that took 30 s, it waits %v for the next", stay)
 	}
 }
+
+func TestAfterAnOutageItLeavesAFrozenEdgeSoonAndWaitsAtOneThatAnswersPings(t *testing.T) {
+	for _, pongs := range []int{0, 10, 1000} {
+		o := afterSilences(true)
+		o.dial()
+		o.Arriving(o.now, 0) // part of the handshake
+		o.greet(time.Millisecond)
+		from, left := o.now, pongs
+		for effects, due := o.Poll(o.now); effects[0].HangUp == nil; effects, due = o.Poll(o.now) {
+			if len(effects[0].Frames) > 0 && left > 0 {
+				left--
+				o.receive(0, &wire.Pong{})
+			} else {
+				o.now = due
+			}
+		}
+		if want := min(patience+time.Duration(pongs)*patience/2, patience<<maxDoubling); o.now-from != want {
+			t.Errorf("at an edge that answers %d pings it stays for %v, and not %v", pongs, o.now-from, want)
+		}
+	}
+}

@@ -159,7 +159,7 @@ func (l *track) positioned(body []byte) error {
 		l.unlessRestored(func() { l.deleted(op) })
 	case wire.RetryLater:
 		op.id = 0
-		l.refused(l.now-op.sentAt, false)
+		l.refused(l.now-op.sentAt, false, nil)
 	default:
 		l.finish(fmt.Errorf("position %q: %w", l.config.Name, l.positionError(&m, op.Commit)))
 	}

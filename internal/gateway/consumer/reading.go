@@ -170,7 +170,7 @@ func (l *track) delivered(frame wire.Frame) error {
 	switch {
 	case m.Result == wire.RetryLater:
 		l.atEnd = false
-		l.refused(l.now-l.awaited, m.Elsewhere)
+		l.refused(l.now-l.awaited, m.Elsewhere, m.Data)
 	case l.suspects && m.ID == l.inquiry:
 		l.inquired(&m)
 	case m.Result != wire.OK && l.until != 0:

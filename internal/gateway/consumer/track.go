@@ -53,6 +53,7 @@ type track struct {
 	lastID             uint64
 	trickle            trickle
 	sizing             sizing
+	probe              probe
 	flowed             time.Duration // when part of an answer last arrived
 
 	// In a row:
@@ -82,7 +83,7 @@ func (l *track) poll(now time.Duration) (effects Effects, deadline time.Duration
 	if l.connected && now >= l.answerDue() {
 		l.timeOut()
 	}
-	if now >= l.trickleDue() {
+	if l.probeEdge(); now >= l.trickleDue() {
 		l.trickle.move(now, l.config.Edges)
 		l.sizing.halvings = maxHalvings // so that little more is thrown away, if the slow link is its own
 		l.hangUp(ErrTrickle)
@@ -97,7 +98,8 @@ func (l *track) poll(now time.Duration) (effects Effects, deadline time.Duration
 		l.sendOperation()
 		l.sendFetch()
 	}
-	deadline = min(l.answerDue(), l.trickleDue())
+	probeDue, _ := l.probeDue()
+	deadline = min(l.answerDue(), l.trickleDue(), probeDue)
 	if now < l.resume && l.busy() {
 		deadline = min(deadline, l.resume)
 	}
@@ -164,7 +166,11 @@ func (l *track) newID() uint64 {
 
 // receive takes a frame of the present connection.
 func (l *track) receive(now time.Duration, frame wire.Frame) {
-	l.now, l.heard = now, now
+	if l.now = now; frame.Type() == wire.TypePong {
+		l.probe.ponged = now
+	} else {
+		l.heard = now
+	}
 	if took := l.trickle.end(now, len(frame)); frame.Type() == wire.TypeDelivery {
 		l.sizing.measure(len(frame), took)
 	}
@@ -204,7 +210,7 @@ func (l *track) receive(now time.Duration, frame wire.Frame) {
 // arriving puts off the timeouts, which count silence: a large answer may take any time on a slow link.
 // It reports whether a deadline for the whole answer has begun to run.
 func (l *track) arriving(now time.Duration) bool {
-	if l.awaited = max(l.awaited, now); l.greeted {
+	if l.awaited, l.probe.watched = max(l.awaited, now), true; l.greeted {
 		l.flowed = now
 	}
 	if op := l.sentOperation(); op != nil {
@@ -229,7 +235,7 @@ func (l *track) greet(body []byte) error {
 		return nil
 	}
 	l.config.Cluster, l.greeted, l.foreign, l.origin = &m.Cluster, true, 0, l.at.After
-	l.waitReason, l.nearby = "", l.now-l.dialled < nearbyHandshake
+	l.waitReason, l.nearby, l.probe.quick = "", l.now-l.dialled < nearbyHandshake, l.now-l.dialled < quickHandshake
 	l.config.met.add(m.Cluster)
 	if l.config.Group.Count != 0 {
 		l.send(&l.config.Group)
@@ -295,9 +301,12 @@ func (l *track) upTo(d time.Duration) time.Duration {
 }
 
 // refused follows an answer of retry_later that took so long.
-func (l *track) refused(took time.Duration, elsewhere bool) {
+func (l *track) refused(took time.Duration, elsewhere bool, reason []byte) {
 	l.heardAfter(took, 0)
 	why := ErrRefused
+	if len(reason) > 0 {
+		why = fmt.Errorf("the cluster says %q", reason)
+	}
 	if elsewhere {
 		why = ErrCutOff
 	}
