@@ -19,7 +19,7 @@ import (
 )
 
 // quoted returns the first group of each match in a page of the documents.
-func quoted(t *testing.T, page, pattern string) (found []string) {
+func quoted(t testing.TB, page, pattern string) (found []string) {
 	t.Helper()
 	for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(fileText("../"+page), -1) {
 		found = append(found, match[1])
