@@ -25,6 +25,8 @@ func TestKafkaClientsGetTheEarliestOffsetWhileTheStoreIsAway(t *testing.T) {
 	a.must(a.endBackup(syscall.SIGTERM), os.Rename(a.to, a.to+".away"))
 	a.emptyCaches()
 
+	a.commandFails(argv("consume meters/ --name billing --timeout 15s"), "in the archive, whose store is slow or away")
+
 	p := a.kafkaPeer("tools").awaitTopic(0, 1)
 	earliest := p.offsetAt(0, kafkaEarliest)
 	a.must(os.Rename(a.to+".away", a.to))

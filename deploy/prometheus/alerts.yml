@@ -316,7 +316,7 @@ groups:
           runbook: Consumer behind
       - alert: HarrowgateConsumerMissedRecords
         expr: max by (consumer) (harrowgate_consumer_truncated) == 1
-        labels: {severity: ticket}
+        labels: {severity: page}
         annotations:
           summary: "A retention limit or a discard has dropped records that consumer '{{ $labels.consumer }}' had not read."
           runbook: Consumer behind

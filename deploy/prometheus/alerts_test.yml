@@ -269,3 +269,9 @@ tests:
     promql_expr_test:
       - {expr: &starved 'count(ALERTS{alertname="HarrowgateArchiveHasNoRoom", alertstate="firing"})', eval_time: 12m, exp_samples: [{labels: '{}', value: 1}]}
       - {expr: *starved, eval_time: 20m, exp_samples: []}
+  - name: a Kafka group passes records that a limit has dropped
+    interval: 1m
+    input_series:
+      - {series: 'harrowgate_consumer_truncated{instance="r0", consumer="billing@meters"}', values: 0x5 1x5}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="HarrowgateConsumerMissedRecords", alertstate="firing", severity="page"})', eval_time: 7m, exp_samples: [{labels: '{}', value: 1}]}

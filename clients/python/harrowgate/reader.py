@@ -389,10 +389,13 @@ class Reader:
         if result == _TRUNCATED and self._skip_released and not self._onward:
             self._onward, self._at_end = True, False
             return None
-        if result == _DAMAGED:
+        if result in {_DAMAGED, _RETRY_LATER}:
             size = len(frame) - (_DELIVERY_TAIL.size if flags & _HAS_TAIL else 0)
             why = bytes(frame[_DELIVERY_HEAD.size : size]).decode(errors="replace")
-            raise ReadError(f"reading {self._prefix!r} needs an object to be put back: {why}")
+            if result == _DAMAGED:
+                raise ReadError(f"reading {self._prefix!r} needs an object to be put back: {why}")
+            if why:
+                raise RetryError(f"the cluster says {why!r}")
         _check(result, f"reading {self._prefix!r} after {self.place.after}", sure=sure)
         if caught_up and head < self._origin:
             why = f"the position is {self._origin}, and this cluster has reached only {head}"

@@ -98,6 +98,8 @@ func (c *Core) passRefusal(r *reader, m *wire.Delivery) {
 	r.client.doubted = r.client.doubted || m.Result == wire.Truncated
 	if m.Result == wire.Damaged {
 		a.Data = m.Data
+	} else if m.Result == wire.RetryLater && a.Archived && !r.Gateway {
+		a.Data = []byte("the next records are in the archive, whose store is slow or away")
 	}
 	c.deliver(r, a)
 }

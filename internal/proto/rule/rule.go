@@ -275,6 +275,10 @@ const (
 	SplitDropsOnlyOthers Rule = 8 // a split prunes nothing of a gateway that stays by a list, or whose name is also a consumer's
 	MQTTRolesApart       Rule = 8 // a gateway and a consumer of one name have separate MQTT sessions
 
+	// Readers.
+
+	MovedOnlyByAMove Rule = 8 // a consumer's position counts as moved only when it rises
+
 	// The client table.
 
 	UnfinishedSessions Rule = 8 // the table keeps the receipts and replies of just those sessions that their writers have not finished with

@@ -62,8 +62,12 @@ func (l *ledger) lostSince(prefix []byte, since wire.Commit, discards *logread.D
 
 // advanceConsumer raises a position to a reader's place.
 func (st *State) advanceConsumer(ref flat.Ref, to wire.Place) {
-	was := st.consumers.at(ref).position
-	st.consumers.advance(ref, to.After, st.entry.Time)
+	old, moved := st.consumers.at(ref), st.entry.Time
+	was := old.position
+	if to.After <= was && old.gateway == "" && st.entry.Format.Has(rule.MovedOnlyByAMove) { // a gateway's time also chooses which position gives way
+		moved = old.updated
+	}
+	st.consumers.advance(ref, to.After, moved)
 	c := st.consumers.at(ref)
 	defer st.consumers.edit(ref, c)
 	if c.position >= c.waived {
