@@ -59,7 +59,7 @@ func waitsAtFrozenEdge(t *testing.T, commander, greets bool) (long error) {
 		} else {
 			c, err := NewConsumer(ConsumerConfig{Edges: edges, Transport: o, OnTrouble: func(error) {}})
 			check(t, err)
-			defer c.Close()
+			defer func() { _ = c.Close() }()
 			go func() { _, _ = c.Next(ctx) }()
 		}
 		if waited := <-o.served; waited > 5*time.Second {
