@@ -11,6 +11,20 @@ import (
 	"corvale.example/harrowgate/internal/ops/config"
 )
 
+func TestASpareTakesNoSeatThatItsDataFolderCannotHold(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c.command(argv("heal add 127.0.0.1"))
+	spare, err := config.LoadSpare(c.NewSpares()[0].Dir)
+	peer, failure := config.LoadReplica(c.Replicas[0].Dir)
+	c.must(err, failure, os.WriteFile(filepath.Join(spare.Dir, "data"), nil, 0o600))
+	book, err := peer.OpenBook()
+	c.must(err)
+	refused := spare.Take(peer.OfferSeat(2, 0, 1, book))
+	if seated, err := spare.Replica(); refused == nil || seated != nil || err != nil {
+		t.Errorf("the offer gave %v, and its next start %v, %v", refused, seated, err)
+	}
+}
+
 // Whatever else is on that disk is not the spare's to delete.
 func TestASpareKeepsItsReplicaOnTheDiskAtItsDataFolder(t *testing.T) {
 	slow.Skip(t)

@@ -225,6 +225,7 @@ func TestAnEdgeThatIsAddedToAStandbyStopsTheParentToo(t *testing.T) {
 	west.awaitStandby(through)
 	_ = endBackup(syscall.SIGKILL)
 	west.must(west.Edges[0].Kill())
+	stale := west.copyFolder("*.toml", "*.json", "*.pem", "authority/*", "edge-*/*")
 	west.command(argv("add-edge 127.0.1.77"))
 	grown, err := config.LoadCluster(west.Dir)
 	free, failure := local.FreeAddresses(1)
@@ -240,4 +241,5 @@ func TestAnEdgeThatIsAddedToAStandbyStopsTheParentToo(t *testing.T) {
 		return nil
 	})
 	parent.awaitReplaced(1)
+	stale.commandFails(argv("add-edge 127.0.1.78"), "promoted from another copy")
 }

@@ -50,7 +50,8 @@ def parse_options() -> argparse.Namespace:
     p.add_argument("--packets", type=int, default=8000, help="a second, that each host's interface passes")
     p.add_argument("--capacity", type=int, default=19000, help="the requests a second that a step's factor multiplies")
     p.add_argument("--steps", type=parse_steps, default="0.5:5,2:8,0.5:22", help="FACTOR:SECONDS,...")
-    p.add_argument("--fleet", choices=["wake", "busy", "tls"], default="wake", help="gateways write once, every 2 s, or that by TLS")
+    p.add_argument("--fleet", choices=["wake", "dial", "busy", "tls"], default="wake",
+                   help="gateways write once, by datagram or by TLS, or every 2 s, likewise")
     p.add_argument("--hosts", type=int, choices=[3, 5], default=3)
     p.add_argument("--groups", type=int, default=1)
     p.add_argument("--starve", choices=["edge", "replica"], help="these nodes share one core")
@@ -75,13 +76,13 @@ def run(*command: object) -> str:
 def scenario(o: argparse.Namespace) -> str:
     link = 'payload = [[1, 420, 480]]\nrtt = [0.04, 0.12]\nloss = [0.001, 0.001]\ntopic_choice = "own"\n'
     text = f"seed = 979\nduration = {o.steps[-1].end}\ndrain = {o.drain}\ntable_cap = 8192\nreplicas = {o.hosts}\n"
-    if o.fleet != "wake":
-        text += f'[[group]]\nname = "fleet"\ncount = {o.capacity}\ninterval = 2\ndepth = 8\nskew = 4\n{link}'
-        text += 'transport = "tls"\n' if o.fleet == "tls" else ""
+    once, transport = o.fleet in {"wake", "dial"}, 'transport = "tls"\n' if o.fleet in {"dial", "tls"} else ""
+    if not once:
+        text += f'[[group]]\nname = "fleet"\ncount = {o.capacity}\ninterval = 2\ndepth = 8\nskew = 4\n{link}{transport}'
     for i, (factor, begin, end) in enumerate(o.steps):
-        if o.fleet == "wake":
+        if once:
             text += f'[[group]]\nname = "step{i}"\ncount = {round(factor * o.capacity * (end - begin))}\n'
-            text += f'arrival = "periodic"\ninterval = 900\noffset = {begin}\nspread = {end - begin}\n{link}'
+            text += f'arrival = "periodic"\ninterval = 900\noffset = {begin}\nspread = {end - begin}\n{link}{transport}'
         elif factor != 0.5:
             text += f'[[event]]\nat = {begin}\naction = "surge"\ntarget = "fleet"\nfactor = {2 * factor}\nlength = {end - begin}\n'
     text += f'[[group]]\nname = "steady"\ncount = 100\ninterval = 1\ndepth = 8\n{link}'

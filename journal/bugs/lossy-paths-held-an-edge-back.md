@@ -10,4 +10,7 @@
 
 **It is only partly mended.** Three runs on an idle machine then carried all 16,100 writes a second on average. But each had seconds with a p99 of over 1 s, the last at seconds 10, 17 and 22 of 23, where 0.7.0 had at most 393 ms. Those were not traced.
 
+**Second fix.** A trace showed the edge searching for the streams' room for 2 to 10 s, while its gateways missed next to no replies. A full interface loses replies too. So a cut that only repeats have caused now ends at the next repeat, if under 5% of the answers in its first 700 ms were to writes that had been answered before.
+In three alternating runs on an idle machine, the last second with a p99 of over 1 s was none, 10 and 16, against 6, 19 and 22. So that is still not all of it. Lossy paths also delay answers, which makes gateways repeat.
+
 **Test.** `TestABurstOnPathsThatHaveJustTurnedLossyIsSoonLetThrough`.

@@ -13,3 +13,5 @@
 | A second, where other troubles take 250 ms | Edges that have just started link to the replicas one by one. |
 
 **Second fix.** If half of the edges or more reached the primary, it stayed for good, and a gateway that knew only the others could not write. A primary now also hands over once another replica has had more edges for 10 s without a break, which is longer than any restart. The test is `TestAPrimaryThatAnEdgeNeverReachesGivesWayToOneThatAllReach`. If each replica lacks another edge, no handover could help, and there is none.
+
+**Third fix.** That rule at first outranked all others. An independent test, by a model, showed that the only replica which one edge reached then kept its role with a full file system, and all writes stopped. It now applies only in a calm, and to an heir that has had no trouble: `TestTheOnlyReplicaThatAllEdgesReachStillGivesWayWhenItIsStarved`.

@@ -39,7 +39,7 @@ func (d osFS) Lock() (io.Closer, error) {
 	return lock, nil
 }
 
-// MakeDir is os.MkdirAll, but the new folders survive a power cut, and are adopted.
+// MakeDir is os.MkdirAll, but the new folders survive a power cut.
 func MakeDir(path string) error {
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -51,7 +51,6 @@ func MakeDir(path string) error {
 	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	Adopt(path)
 	return osFS(parent).SyncDir()
 }
 

@@ -2,12 +2,17 @@ package accept
 
 import (
 	"context"
+	"crypto/tls"
 	"io"
+	"log/slog"
 	"net"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"corvale.example/harrowgate/internal/base/sparselog"
 )
 
 func TestAThinnedPortIgnoresDialsAndKeepsItsConnections(t *testing.T) {
@@ -57,4 +62,35 @@ func TestAThinnedPortIgnoresDialsAndKeepsItsConnections(t *testing.T) {
 		must(err)
 		must(c.Close())
 	}
+}
+
+func TestALimitOnDialsThinsEveryListener(t *testing.T) {
+	a := New(1000, 1000, func() bool { return false }, sparselog.New(slog.New(slog.DiscardHandler)))
+	l, err := Listen(t.Context(), "test", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var limit atomic.Int64
+	go a.Serve(t.Context(), l, new(tls.Config), nil)
+	go a.Thin(t.Context(), nil, limit.Load)
+	awaitRun := func(answered bool) {
+		for inARow, end := 0, time.Now().Add(time.Minute); inARow < 10; inARow++ {
+			if time.Now().After(end) {
+				t.Fatalf("with a limit of %d, no ten dials in a row had this outcome: answered %v", limit.Load(), answered)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+			c, err := new(net.Dialer).DialContext(ctx, "tcp", l.Addr().String())
+			if cancel(); err == nil {
+				_ = c.Close()
+			}
+			if a.dials.Add(100); (err == nil) != answered { // as from a crowd at other listeners
+				inARow = -1
+			}
+			time.Sleep(time.Millisecond)
+		}
+	}
+	limit.Store(mostTurnedAway)
+	awaitRun(false)
+	limit.Store(0)
+	awaitRun(true)
 }

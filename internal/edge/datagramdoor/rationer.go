@@ -25,7 +25,8 @@ type Links interface {
 // A rationer drives package ration for a door.
 type rationer struct {
 	ration ration.Ration
-	limit  atomic.Int64 // the gauge's
+	// These are the gauges'.
+	limit, dialLimit atomic.Int64
 
 	sent, refusals atomic.Uint64    // as for ration.Gauge.Tick
 	full           atomic.Uint64    // rises while replies wait for the interface
@@ -33,7 +34,7 @@ type rationer struct {
 
 	// These belong to the door's ticks.
 	links        Links
-	gauge        *ration.Gauge
+	gauges       ration.Gauges
 	seenRefusals uint64
 	answers      ration.Packets // of all desks
 	claimants    ration.Claimants
@@ -43,16 +44,17 @@ type rationer struct {
 }
 
 func (r *rationer) start(links Links) {
-	r.links, r.gauge, r.watch = links, ration.NewGauge(r), steady.NewStopwatch()
+	r.links, r.gauges, r.watch = links, ration.NewGauges(r), steady.NewStopwatch()
 }
 
-// tick takes the number of replies that wait for the interface, and how many of those are answers to writes.
-func (r *rationer) tick(replies, answers int) {
+// tick takes the number of replies that wait for the interface, and how many of those are answers to writes. dials is the count of all that the edge has answered.
+func (r *rationer) tick(replies, answers int, dials uint64) {
 	now, refusals := r.watch.Elapsed(), r.refusals.Load()
-	if r.gauge.Tick(now, r.sent.Load(), refusals) {
+	if r.gauges.Tick(now, r.sent.Load(), dials, refusals) {
 		r.ration.Overflowed()
 	}
-	limit := r.gauge.Limit()
+	limit := r.gauges.Replies.Limit()
+	r.dialLimit.Store(int64(r.gauges.DialLimit()))
 	r.limit.Store(int64(limit))
 	r.ration.Refill(now, limit, answers)
 	if refusals != r.seenRefusals || float64(replies) > limit*longQueue.Seconds() {
@@ -104,10 +106,14 @@ func (r *rationer) Links() map[string]ration.Packets {
 	return r.links.Segments()
 }
 
+// DialLimit returns how many dials a second leave the servers' streams their room, or 0 for any number.
+func (d *Door) DialLimit() int64 { return d.rationer.dialLimit.Load() }
+
 // tick gives every group's core the ration, and does the desks' ticks.
 func (d *Door) tick() {
 	r := &d.rationer
-	r.tick(d.refused.waiting())
+	replies, answers := d.refused.waiting()
+	r.tick(replies, answers, d.Dials())
 	all := r.claimants // of the last tick, since each group has a lock of its own
 	r.claimants, r.answers = ration.Claimants{}, ration.Packets{}
 	for _, c := range d.counters() {
@@ -119,7 +125,7 @@ func (d *Door) tick() {
 		c.notePatience(now)
 		c.hub.Unlock()
 	}
-	if r.links != nil && r.gauge.Probes(r.watch.Elapsed()) {
+	if r.links != nil && r.gauges.Probes(r.watch.Elapsed()) {
 		r.links.Probe()
 	}
 }

@@ -47,7 +47,8 @@ const (
 
 // A Gauge estimates how many replies a second the interface carries beside the servers' streams.
 type Gauge struct {
-	signs signs
+	signs     signs
+	suspicion suspicion
 
 	limit float64 // 0 for none
 	usual float64 // the rate of replies in samples without loss
@@ -96,6 +97,11 @@ func (g *Gauge) Tick(now time.Duration, sent, refusals uint64) (overflowed bool)
 	}
 	if s.lag > 0 && now < g.lossyUntil {
 		g.lossyUntil = now + lossyFor
+	}
+	if g.suspicion.take(now, s) {
+		g.signs.links.acceptLoss(g.suspicion.segments)
+		g.limit, g.lossyUntil, g.suspicion = 0, now+lossyFor, suspicion{}
+		return false
 	}
 	switch used := g.limit > 0 && now-g.usedAt <= s.length+s.lag; {
 	case s.disowned && s.loss == 0:
@@ -188,6 +194,9 @@ func (g *Gauge) loseLightly(now time.Duration, s sample) {
 
 func (g *Gauge) cut(now time.Duration, s sample, knee, backOff float64) {
 	g.returns = min(max(g.returns, firstReturn+2*s.lag), lastReturn)
+	if g.limit == 0 && s.lag > 0 {
+		g.suspicion = suspicion{until: now + proofTime}
+	}
 	g.knee, g.backOff, g.limit = knee, backOff, knee*backOff
 	g.used, g.usedAt = 0, now
 	g.signs.cut(now)

@@ -1,6 +1,7 @@
 package ration
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -10,14 +11,16 @@ const tickInterval = 10 * time.Millisecond
 
 // A wire is an interface that a door offers some demand, within its gauge's limit.
 type wire struct {
-	now   time.Duration
-	gauge *Gauge
-	kind  string // what it does with the excess: "refuses", "drops" or "loses"
+	now    time.Duration
+	gauges Gauges
+	gauge  *Gauge // the one whose packets these are
+	kind   string // what it does with the excess: "refuses", "drops" or "loses"
 
 	capacity, demand float64 // replies a second
 	// foreign is the share of all packets that is lost whatever the edge sends, and cut is how many of two hosts are out of reach.
 	foreign float64
 	cut     int
+	gone    int // further hosts, which are all out of reach
 	// others is what another interface has in a tick.
 	others Packets
 
@@ -32,7 +35,8 @@ var kinds = []string{"refuses", "drops", "loses"}
 
 func newWire(kind string, capacity, demand float64) *wire {
 	w := &wire{kind: kind, capacity: capacity, demand: demand, random: rand.New(rand.NewPCG(1, 2)), links: map[string]Packets{}}
-	w.gauge = NewGauge(w)
+	w.gauges = NewGauges(w)
+	w.gauge = w.gauges.Replies
 	w.run(5 * time.Second)
 	return w
 }
@@ -87,7 +91,14 @@ func (w *wire) run(length time.Duration) (offered, through float64) {
 			}
 			w.links[host] = p
 		}
-		w.gauge.Tick(w.now, w.sent, w.refusals)
+		for host := range w.gone {
+			w.links[fmt.Sprint(host)] = Packets{Lost: 1}
+		}
+		if w.gauge == w.gauges.Replies {
+			w.gauges.Tick(w.now, w.sent, 0, w.refusals)
+		} else {
+			w.gauges.Tick(w.now, 0, w.sent/packetsPerDial, w.refusals)
+		}
 	}
 	return offered, through
 }
@@ -167,9 +178,32 @@ func TestABurstOnPathsThatHaveJustTurnedLossyIsSoonLetThrough(t *testing.T) {
 		w := newWire("loses", 1e6, 50)
 		w.foreign, w.demand = loss, 5000
 		first, _ := w.run(3 * time.Second)
-		t.Logf("with a loss of %v, the first 3 s had %.0f", loss, first)
-		if offered, _ := w.run(20 * time.Second); offered < 0.99*w.demand {
-			t.Errorf("with a loss of %v, %.0f of %.0f replies left", loss, offered, w.demand)
+		if offered, _ := w.run(20 * time.Second); first < 0.8*w.demand || offered < 0.999*w.demand {
+			t.Errorf("with a loss of %v, %.0f and then %.0f of %.0f replies left", loss, first, offered, w.demand)
+		}
+	}
+}
+
+func TestAnotherGroupsLostHostsHoldNobodyBack(t *testing.T) {
+	w := newWire("loses", 1e6, 3000)
+	w.gone = 3
+	if offered, _ := w.run(5 * time.Second); offered < 0.999*w.demand {
+		t.Errorf("%.0f of %.0f replies left", offered, w.demand)
+	}
+}
+
+// The edge sends no replies at all.
+func TestDialsAreKeptWithinWhatTheInterfaceCarries(t *testing.T) {
+	for _, kind := range kinds {
+		w := newWire(kind, 8000, 1)
+		w.gauge, w.sent, w.demand = w.gauges.dials, 0, 4000
+		if w.run(5 * time.Second); w.gauges.DialLimit() != 0 {
+			t.Errorf("an interface that %s has a limit of %.0f dials at half its capacity", kind, w.gauges.DialLimit())
+		}
+		w.demand = 40_000
+		w.run(5 * time.Second)
+		if offered, through := w.run(10 * time.Second); offered > 1.05*w.capacity || through < 0.75*w.capacity {
+			t.Errorf("an interface that %s beyond %.0f was offered %.0f, and carried %.0f", kind, w.capacity, offered, through)
 		}
 	}
 }

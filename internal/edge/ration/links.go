@@ -34,22 +34,31 @@ type links struct {
 type host struct {
 	lostAt  time.Duration // 0 if it has had no repeat
 	repeats uint64        // the samples that have had any, since its last delivery
+	gotAt   time.Duration // when that was
+	away    bool          // its links have stalled while another host's are sound, so this interface is not to blame
 }
 
 // take takes a sample's counts, and reports whether they have repeats beyond the background.
 // calm says that the edge is sending no more than usual, and stale that its repeats have been acted on.
 func (l *links) take(now time.Duration, counts map[string]Packets, calm, stale bool) (repeated bool) {
 	var sum Packets
+	var sound bool
 	hosts := make(map[string]host, len(counts))
 	for name, p := range counts {
 		h := l.hosts[name]
 		if h.repeats += min(p.Lost, 1); p.Passed > 0 {
-			h.repeats = 0
+			h.repeats, h.gotAt = 0, now
 		}
 		if p.Lost > 0 {
 			h.lostAt = now
 		}
-		hosts[name], sum.Passed, sum.Lost = h, sum.Passed+p.Passed, sum.Lost+p.Lost
+		hosts[name], sound = h, sound || h.gotAt != 0 && now-h.gotAt < commonFor/2 && (h.lostAt == 0 || now-h.lostAt > commonFor)
+	}
+	for name, h := range hosts {
+		if h.away = sound && h.repeats >= stallRepeats; !h.away {
+			sum.Add(counts[name])
+		}
+		hosts[name] = h
 	}
 	if l.hosts = hosts; stale {
 		l.recent = fading{}
@@ -64,7 +73,7 @@ func (l *links) take(now time.Duration, counts map[string]Packets, calm, stale b
 func (l *links) most(are func(host) bool) bool {
 	count := 0
 	for _, h := range l.hosts {
-		if are(h) {
+		if !h.away && are(h) {
 			count++
 		}
 	}
@@ -77,6 +86,9 @@ func (l *links) stalled() bool { return l.most(func(h host) bool { return h.repe
 func (l *links) repeatedWithin(now, within time.Duration) bool {
 	return l.most(func(h host) bool { return h.lostAt != 0 && now-h.lostAt < within })
 }
+
+// acceptLoss takes the repeats of a time for the paths' own.
+func (l *links) acceptLoss(p Packets) { l.background = fading{float64(p.Passed), float64(p.Lost)} }
 
 // suffer reports whether most hosts' links have just had a repeat.
 func (l *links) suffer(now time.Duration) bool { return l.repeatedWithin(now, commonFor) }

@@ -40,16 +40,17 @@ type Machine interface {
 
 // A sample is what the signs say of a short time.
 type sample struct {
-	length        time.Duration
-	rate, through float64       // replies a second that were sent, and that are not known to be lost
-	loss          float64       // the share of packets
-	waiting       bool          // most replies are no answers, so few could be missed
-	lag           time.Duration // by which the sign of that loss may be late
-	clean         bool          // there has lately been no sign of a loss
-	stale         bool          // its loss may be from before the last cut
-	disowned      bool          // the drops of the last samples were another interface's
-	missed        bool          // see missedShare
-	stalled       bool          // most links wait to repeat a segment, so no sign of a loss would come from them
+	length            time.Duration
+	rate, through     float64       // replies a second that were sent, and that are not known to be lost
+	loss              float64       // the share of packets
+	waiting           bool          // most replies are no answers, so few could be missed
+	lag               time.Duration // by which the sign of that loss may be late
+	clean             bool          // there has lately been no sign of a loss
+	stale             bool          // its loss may be from before the last cut
+	disowned          bool          // the drops of the last samples were another interface's
+	missed            bool          // see missedShare
+	answers, segments Packets       // as in Machine
+	stalled           bool          // most links wait to repeat a segment, so no sign of a loss would come from them
 }
 
 type signs struct {
@@ -92,14 +93,19 @@ func (s *signs) tick(now time.Duration, sent, refusals uint64, usual float64, li
 	}
 	s.recent += (m.rate - s.recent) / recentSamples
 	actedOn := s.cutAt > 0 && now < s.cutAt+repeatLag || now < s.explainedUntil
-	repeated := s.links.take(now, s.machine.Links(), !limited && m.rate <= usual*surge, actedOn) && busy
+	counts := s.machine.Links()
+	for _, p := range counts {
+		m.segments.Add(p)
+	}
+	repeated := s.links.take(now, counts, !limited && m.rate <= usual*surge, actedOn) && busy
 	if repeated {
 		s.beWary(now)
 	}
 	dropped, disowned := s.dropped(now, busy || limited, sent)
 	answers := s.machine.Answers()
-	s.missed.add(Packets{answers.Passed - s.answers.Passed, answers.Lost - s.answers.Lost}, missedFading)
-	m.waiting = float64(answers.Passed+answers.Lost-s.answers.Passed-s.answers.Lost) < float64(sent-s.sent)/2
+	m.answers = Packets{answers.Passed - s.answers.Passed, answers.Lost - s.answers.Lost}
+	s.missed.add(m.answers, missedFading)
+	m.waiting = float64(m.answers.Passed+m.answers.Lost) < float64(sent-s.sent)/2
 	s.answers, m.missed = answers, s.missed.share() >= missedShare
 	m.through, m.stalled, m.disowned = m.rate, s.links.stalled(), disowned
 	switch {

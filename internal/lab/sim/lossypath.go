@@ -23,6 +23,7 @@ type pathFault struct {
 	large   bool     // every packet of the full size is
 	out, in bool     // the directions, as the edge sees them
 	only    *machine // if set, the paths to other replicas are sound
+	but     *machine // if set, the path to this one is
 }
 
 func (f *pathFault) String() string {
@@ -31,7 +32,7 @@ func (f *pathFault) String() string {
 
 // faultTo returns what is wrong with the path to a replica, or zero.
 func (e *edgeHost) faultTo(m *machine) pathFault {
-	if f := e.pathFault; f != nil && (f.only == nil || f.only == m) {
+	if f := e.pathFault; f != nil && (f.only == nil || f.only == m) && f.but != m {
 		return *f
 	}
 	return pathFault{}

@@ -38,6 +38,22 @@ func TestAPrimaryThatAnEdgeNeverReachesGivesWayToOneThatAllReach(t *testing.T) {
 	}
 }
 
+func TestTheOnlyReplicaThatAllEdgesReachStillGivesWayWhenItIsStarved(t *testing.T) {
+	t.Parallel()
+	script(t, threeEdgePlan(1), func(w *World, cast []*machine) {
+		w.air.calm = true
+		w.longestWait(4 * time.Second)
+		w.edges[0].pathFault = &pathFault{loss: 1, out: true, in: true, but: cast[0]}
+		w.longestWait(15 * time.Second)
+		w.starve(cast[0].process, 25*time.Second)
+		w.runFor(4 * time.Second)
+		w.expect(!cast[0].leads(), "it gave way")
+		w.runFor(20 * time.Second)
+		w.expect(w.gaveWay() == 1, "its successor stayed")
+		w.edges[0].pathFault = nil
+	})
+}
+
 func TestAPrimaryThatLosesATenthOfTheEdgesPacketsGivesWay(t *testing.T) {
 	t.Parallel()
 	knownbug.Allow(t, keepsLeading(t, 3, 3, pathFault{loss: 0.1, out: true}))

@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 )
@@ -54,7 +53,7 @@ func (e *Entry) save(outcome string) error {
 	e.Outcome = outcome
 	text, _ := json.Marshal(e.FolderCommand)
 	folder := filepath.Join(e.Dir, queueFolder)
-	err := vfs.MakeDir(folder)
+	err := config.MakeFolder(folder)
 	if err == nil {
 		err = config.WritePrivate(filepath.Join(folder, fmt.Sprintf("%020d.json", e.Began.UnixNano())), text)
 	}

@@ -11,6 +11,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"unicode"
@@ -117,14 +118,17 @@ func save(file string, value validator) error {
 }
 
 // WritePrivate replaces file, whole or not at all, with one that only its owner
-// can read, whatever the mode of the old one. The result survives a power cut, and is adopted as by [vfs.Adopt].
+// can read, whatever the mode of the old one. The result survives a power cut, and keeps the old one's owner.
 func WritePrivate(file string, data []byte) error {
 	pending, err := renameio.NewPendingFile(file, renameio.WithStaticPermissions(FileMode), renameio.WithTempDir(filepath.Dir(file)))
 	if err != nil {
 		return err
 	}
-	vfs.Adopt(pending.Name())
-	vfs.AdoptLike(pending.Name(), file)
+	if old, err := os.Stat(file); err == nil {
+		giveLike(pending.Name(), old)
+	} else {
+		Adopt(pending.Name())
+	}
 	if _, err = pending.Write(data); err == nil {
 		err = pending.CloseAtomicallyReplace()
 	}

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"corvale.example/harrowgate/internal/base/textfile"
-	"corvale.example/harrowgate/internal/base/vfs"
 )
 
 // maxNotes bounds the lines of Notes. The oldest give way.
@@ -43,7 +42,7 @@ func (n Notes) Add(more ...string) error {
 	if err != nil || len(lines) == had {
 		return err
 	}
-	if err := vfs.MakeDir(filepath.Dir(string(n))); err != nil {
+	if err := MakeFolder(filepath.Dir(string(n))); err != nil {
 		return err
 	}
 	return WritePrivate(string(n), []byte(strings.Join(lines[max(0, len(lines)-maxNotes):], "\n")+"\n"))

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -73,7 +74,7 @@ func CreateSpare(dir string, authority *pki.Authority, at ReplicaAddresses, list
 		return Spare{}, err
 	}
 	s := Spare{Format: Format, Cluster: authority.Cluster(), DiskBudget: budget, Admin: at.Admin, Listen: at.listening(listenHost), Dir: dir, Credential: credential}
-	if err := cmp.Or(s.Validate(), vfs.MakeDir(dir)); err != nil {
+	if err := cmp.Or(s.Validate(), MakeFolder(dir)); err != nil {
 		return Spare{}, err
 	}
 	return s, errors.Join(WritePrivate(filepath.Join(dir, CredentialFile), credential.PEM()), save(filepath.Join(dir, SpareFile), s))
@@ -130,7 +131,7 @@ func (s Spare) Replica() (*Replica, error) {
 	}
 	r, err := LoadReplica(s.SeatDir())
 	if data := s.linkedData(seatFolder); err == nil && data != "" {
-		err = vfs.MakeDir(data) // the seat or the disk may be a new one
+		err = vfs.MakeDir(data) // the disk may be a new one
 	}
 	return &r, err
 }
@@ -151,7 +152,8 @@ func (s Spare) Take(o SeatOffer) error {
 		err = errors.Join(vfs.MakeDir(r.Dir), r.Save(), WritePrivate(filepath.Join(r.Dir, CredentialFile), own.PEM()))
 	}
 	if _, noDisk := os.Stat(filepath.Join(s.Dir, DataFolder)); err == nil && noDisk == nil {
-		err = errors.Join(os.Symlink(filepath.Join("..", DataFolder, fmt.Sprint("seat-", o.Since)), r.DataDir()), vfs.OS(r.Dir).SyncDir())
+		target := filepath.Join("..", DataFolder, fmt.Sprint("seat-", o.Since))
+		err = errors.Join(os.Symlink(target, r.DataDir()), vfs.OS(r.Dir).SyncDir(), vfs.MakeDir(filepath.Join(r.Dir, target)))
 	}
 	if err != nil {
 		return err
@@ -178,7 +180,7 @@ func (s Spare) linkedData(seat string) string {
 
 // removeScratch deletes what is left of a seat that the spare does not have, and nothing else on its disk.
 func (s Spare) removeScratch() error {
-	if err := os.RemoveAll(s.linkedData(seatScratch)); err != nil {
+	if err := os.RemoveAll(s.linkedData(seatScratch)); err != nil && !errors.Is(err, syscall.ENOTDIR) {
 		return err
 	}
 	return os.RemoveAll(filepath.Join(s.Dir, seatScratch))

@@ -64,6 +64,9 @@ func (l *List) Add(ctx context.Context, host string, basePort int) (added Added,
 	}
 	addresses := l.Cluster.NextEdge(host, basePort)
 	running, err := l.running(ctx)
+	if running && err == nil && folders.AwaitsPromotion(l.Cluster) {
+		return added, errors.New("no edge was added: this standby has been promoted from another copy of its folder, so use that one")
+	}
 	if running && err == nil {
 		addresses, err = l.reserve(ctx, host, basePort)
 	} else if !folders.IsUnstarted(l.Cluster) {

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -101,7 +100,7 @@ func RenewAfter(c config.Cluster, authority *pki.Authority, name string, revoked
 		return nil, err
 	}
 	file := c.CredentialPath(name)
-	if err := vfs.MakeDir(filepath.Dir(file)); err != nil {
+	if err := config.MakeFolder(filepath.Dir(file)); err != nil {
 		return nil, err
 	}
 	return credential, config.WritePrivate(file, credential.PEM())

@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
@@ -71,7 +70,7 @@ func IssueOlderVisitors(c config.Cluster, older *pki.Authority) error {
 	for place := 0; place < len(c.Edges) && err == nil; place++ {
 		var visitor *pki.Credential
 		if visitor, err = older.For(c.ID).Issue(pki.Identity{Name: c.EdgeName(place), Role: pki.RoleEdge, Replaces: replaced}); err == nil {
-			err = errors.Join(vfs.MakeDir(c.EdgeDir(place)), config.WritePrivate(filepath.Join(c.EdgeDir(place), config.OlderVisitorFile), visitor.PEM()))
+			err = errors.Join(config.MakeFolder(c.EdgeDir(place)), config.WritePrivate(filepath.Join(c.EdgeDir(place), config.OlderVisitorFile), visitor.PEM()))
 		}
 	}
 	return err

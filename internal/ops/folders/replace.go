@@ -106,6 +106,9 @@ func noteMove(c *config.Cluster, place int, with *pki.Credential, copyRate confi
 
 // lockData fails if a replica runs on its data in this folder.
 func lockData(c config.Cluster, index int) (io.Closer, error) {
+	if err := config.MakeFolder(c.DataDir(index)); err != nil {
+		return nil, err
+	}
 	lock, err := vfs.OS(c.DataDir(index)).Lock()
 	if errors.Is(err, vfs.ErrLocked) {
 		err = fmt.Errorf("%s is %w; stop that replica first", c.DataDir(index), err)
@@ -131,7 +134,7 @@ func emptyData(c config.Cluster, index int) error {
 
 func newAside(c config.Cluster, index int) (string, error) {
 	replaced := filepath.Join(c.Dir, ReplacedFolder)
-	if err := vfs.MakeDir(replaced); err != nil {
+	if err := config.MakeFolder(replaced); err != nil {
 		return "", err
 	}
 	return os.MkdirTemp(replaced, c.ReplicaName(index)+"-")
@@ -159,7 +162,7 @@ func moveDataAside(c config.Cluster, index int, makeAside func() (string, error)
 			return err
 		}
 	}
-	return errors.Join(vfs.MakeDir(data), endStandbyIfPromoted(c, index))
+	return errors.Join(config.MakeFolder(data), endStandbyIfPromoted(c, index))
 }
 
 // spreadAddresses puts the replicas' addresses in each node folder that is

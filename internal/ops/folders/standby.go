@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/ops/config"
 )
 
@@ -31,11 +30,17 @@ func endStandbyIfPromoted(c config.Cluster, place int) error {
 	return config.EndStandby(c.ReplicaDir(place))
 }
 
+// AwaitsPromotion reports whether the folder is a standby's, and knows of no promotion.
+func AwaitsPromotion(c config.Cluster) bool {
+	mark, promoted, _ := standbyMark(c) // whoever needs the mark reports the error
+	return mark != nil && !promoted
+}
+
 // awaitPromotion has a standby's new edge wait like its others. Only a node that waits is given the statement that it replaces its parent.
 func awaitPromotion(c config.Cluster, dir string) error {
 	mark, promoted, err := standbyMark(c)
 	if err != nil || mark == nil || promoted {
 		return err
 	}
-	return errors.Join(vfs.MakeDir(dir), config.WritePrivate(filepath.Join(dir, config.StandbyFile), mark))
+	return errors.Join(config.MakeFolder(dir), config.WritePrivate(filepath.Join(dir, config.StandbyFile), mark))
 }

@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
@@ -25,7 +24,7 @@ func KeepVisitor(c config.Cluster, trusted *pki.Authority) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(vfs.MakeDir(filepath.Dir(file)), config.WritePrivate(file, visitor.PEM()))
+	return errors.Join(config.MakeFolder(filepath.Dir(file)), config.WritePrivate(file, visitor.PEM()))
 }
 
 // Visitors returns those beside the cluster's authority. With an error it returns those that are sound.
@@ -41,7 +40,7 @@ func BequeathVisitors(c config.Cluster, successor config.Cluster) error {
 func copyVisitors(c config.Cluster, to string) error {
 	visitors, _ := Visitors(c) // one that is damaged must not stop a salvage
 	for _, v := range visitors {
-		if err := errors.Join(vfs.MakeDir(to), config.WritePrivate(filepath.Join(to, filepath.Base(v.File)), v.PEM())); err != nil {
+		if err := errors.Join(config.MakeFolder(to), config.WritePrivate(filepath.Join(to, filepath.Base(v.File)), v.PEM())); err != nil {
 			return err
 		}
 	}

@@ -319,7 +319,7 @@ func appendLines(path string, write func(io.Writer)) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, lock.Unlock()) }()
-	vfs.Adopt(path)
+	config.Adopt(path)
 	file, err := os.OpenFile(lock.Path(), os.O_RDWR|os.O_APPEND, 0)
 	if err != nil {
 		return err

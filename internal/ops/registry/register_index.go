@@ -19,7 +19,6 @@ import (
 	"github.com/zeebo/xxh3"
 	"go.etcd.io/bbolt"
 
-	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/ops/config"
 )
 
@@ -225,7 +224,7 @@ func (s *indexChange) write(path string) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, db.Close()) }()
-	vfs.Adopt(path)
+	config.Adopt(path)
 	// A page is split only at the commit, so in any other order each insertion would move many entries.
 	slices.SortFunc(s.entries, func(a, b indexEntry) int { return bytes.Compare(a.head, b.head) })
 	return db.Update(func(tx *bbolt.Tx) error {

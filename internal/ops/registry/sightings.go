@@ -12,7 +12,6 @@ import (
 
 	"go.etcd.io/bbolt"
 
-	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
@@ -60,7 +59,7 @@ func useDatabase(path, ifDamaged string, writes bool, use func(*bbolt.Tx) error)
 	}
 	defer func() { err = errors.Join(err, db.Close()) }()
 	if writes {
-		vfs.Adopt(path)
+		config.Adopt(path)
 		return db.Update(use)
 	}
 	return db.View(use)

@@ -84,6 +84,7 @@ type replica struct {
 	showing  showing
 
 	reachedByAllAt time.Duration // when no other replica last had more edges
+	missesEdges    bool          // that was long ago
 }
 
 // longestTick bounds what one tick counts for, so that a freeze is little evidence of anything.
@@ -177,7 +178,7 @@ type report struct {
 	keepsUp               bool // it is in step by its own verdict, and holds all that it knows to be committed
 	readers               int
 	edges                 int  // that reach it
-	outnumbered           bool // see compareReach; it is not sent
+	outnumbered           bool // those are under half as many as at some other replica; it is not sent
 	disk                  Disk
 	linkQueue             time.Duration // see link.go
 	busy                  float64       // the share of the time in which it applies entries
@@ -226,7 +227,7 @@ func (m *Monitor) compareReach() {
 		if p.edges >= most {
 			p.reachedByAllAt = m.now
 		}
-		p.outnumbered = p.edges > 0 && (2*p.edges < most || m.now-p.reachedByAllAt > missedEdgeFor)
+		p.outnumbered, p.missesEdges = p.edges > 0 && 2*p.edges < most, m.now-p.reachedByAllAt > missedEdgeFor
 	}
 	m.own.outnumbered = m.replicas[m.self].outnumbered
 }

@@ -142,8 +142,19 @@ func (m *Monitor) chooseHeir() (heir int, cause string) {
 		}
 	}
 
+	// Any other trouble is worse than one edge that cannot write, so this waits for a calm, and for an heir that has had none.
+	if m.replicas[m.self].missesEdges && m.calm() {
+		heir = m.firstCandidate(func(i int) bool {
+			p := &m.replicas[i]
+			return !p.missesEdges && p.sound() && !p.Ailed && !p.full && !m.tooSlow(i)
+		})
+		if heir >= 0 {
+			return heir, Unlinked
+		}
+	}
+
 	// The preferred replica is first in the order unless it has lately ailed, or is too slow.
-	t.standIn.add(m.order[0] == m.preferred && m.candidate(m.preferred) && !m.tooSlow(m.preferred) && m.calm(), m.elapsed)
+	t.standIn.add(m.order[0] == m.preferred && m.candidate(m.preferred) && !m.tooSlow(m.preferred) && !m.replicas[m.preferred].missesEdges && m.calm(), m.elapsed)
 	if t.standIn.lasted(standInFor) {
 		return m.preferred, StandIn
 	}
