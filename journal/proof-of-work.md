@@ -23,7 +23,9 @@ A replica proves that it works, and one clock counts the time without proof. One
 | The same, with readmission only under a working quorum | Spin found one more way: the readmission reaches only the excused replica. So a cold start now disregards the log of an excused replica that could not vote. The model holds in 2.5 million states, but for a readmission that arrives seconds after its primary's end, which the 5 s of retries rule out. |
 | A replica is level if it has the last commit that it knows of | One that hears nothing was level for ever. It must also hear its primary. |
 | Copying always makes the clock stand still, and never puts it back | A replica that waited for room now and then added up its pauses, and was rebuilt while it gained. That is now so only after three runs that never rejoined. |
-| Jobs of the log writer that take a second in all | With syncs of 5 s, each job shrank to one entry. The second is now for the bytes, beside the sync. |
+| Jobs of the log writer that take a second in all | With syncs of 5 s, each job shrank to one entry. The time is now for the bytes, beside the sync. |
+| A second for the bytes | Slow disks were not fenced, but `status` called them stalled, which begins at 0.6 s. It is now 0.3 s. |
+| Fence as soon as the backers that work are a quorum | In an idle group, a disk that had just hung still counted, and the fence could not commit. One entry now goes ahead of it. |
 | Take a job of one entry for the time of a sync | A large entry on a slow disk then made the next job eight times as long. Only small jobs count. |
 | A replica cannot vote if its path for entries has stalled | A site that lost large packets was then never invited, though its votes get through and the others need no more. Invitations go by beats, and an operator's start by either. |
 | A replica cannot vote until its beat echoes ours | Every cold start took one beat longer. A new run now has a timeout for that. |

@@ -29,7 +29,11 @@ func TestArchiveSeeds(t *testing.T) {
 		t.Run(focus, func(t *testing.T) {
 			t.Parallel()
 			run, _ := Focused(strings.Split(focus, ",")...)
-			sum := Sweep(run, 1, *archiveSeeds, 1)
+			seeds := *archiveSeeds
+			if focus == "archive,salvage" {
+				seeds *= 4 // about one in 30 has a record in a lost span
+			}
+			sum := Sweep(run, 1, seeds, 1)
 			for _, f := range sum.Failures {
 				t.Fatalf("%v\nreplay it with: go run ./cmd/harrowgate-sim -focus %s -replay %d", f.Err, focus, f.Seed)
 			}

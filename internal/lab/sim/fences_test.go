@@ -308,7 +308,7 @@ func TestAQuorumOverrulesAFenceThatOnlyItsPrimaryHas(t *testing.T) {
 		back := w.lose(true, cast[3:]...)
 		w.runFor(storyFence - 100*ms)
 		w.network.intercept = func(from, _ int, m vsr.Message) bool {
-			return from == cast[0].index && m.Channel() != vsr.ChannelControl
+			return from == cast[0].index && m.Channel() != vsr.ChannelControl && cast[0].node.Status().Fences > 0
 		}
 		w.until("the primary had made the fence", func() bool { return cast[0].node.Status().Fences == 2 })
 		cast[1].crash(true)

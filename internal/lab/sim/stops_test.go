@@ -304,6 +304,9 @@ func (b *bench) obeyStatus(most vsr.Step) vsr.Step {
 		}
 	default:
 		for _, i := range named {
+			if b.replaced[i] == nil { // it is the sound end of a bad path
+				i = remedy.Voters.List()[0]
+			}
 			b.replaced[i]()
 		}
 	}

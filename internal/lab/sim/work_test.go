@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/healing"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -188,18 +189,25 @@ func TestAReplicaThatAFullDiskKeepsFromRejoiningHoldsUpNoRebuild(t *testing.T) {
 
 func TestAReadmittedReplicaIsNotFencedAgainWhileItCopies(t *testing.T) {
 	t.Parallel()
-	fenceScript(t, 3, func(w *World, cast []*machine) {
-		w.holdLog(1 << 20)
-		back := w.fence(false, cast[2])
-		w.commitLargeEntries(6 * storyFence)
-		cast[2].writeRate = 4000
-		back()
-		began := w.now
-		w.until("it had rejoined", func() bool { return cast[2].node.Status().Member })
-		w.expect(w.now-began > 4*storyFence, "it took several times the fence's delay")
-		w.expect(w.Paths["fence: made"] == 1, "it was fenced only once")
-		cast[2].writeRate = 0
-	})
+	for _, failedStarts := range []int{0, 4} {
+		fenceScript(t, 3, func(w *World, cast []*machine) {
+			w.holdLog(1 << 20)
+			back := w.fence(false, cast[2])
+			w.commitLargeEntries(6 * storyFence)
+			back()
+			for range failedStarts {
+				hangDisks(cast[2])
+				w.runFor(200 * ms)
+				cutPower(cast[2:])
+			}
+			cast[2].writeRate = 4000
+			began := w.now
+			w.until("it had rejoined", func() bool { return cast[2].node.Status().Member })
+			w.expect(w.now-began > 4*storyFence, "it took several times the fence's delay")
+			w.expect(w.Paths["fence: made"] == 1, "it was fenced only once")
+			cast[2].writeRate = 0
+		})
+	}
 }
 
 // The readmission would end the excuses of two empty disks, and one more bad disk would then stop every start.
@@ -244,5 +252,64 @@ func TestHealingRebuildsAReplicaThatStoresAndAlwaysEndsBeforeItHasRejoined(t *te
 			w.runFor(storyHealAfter / 3)
 		}
 		h.awaitRebuilt(3, "a5")
+	})
+}
+
+// The disk has had nothing to write when the fence falls due, so it has shown no bad sign.
+func TestAnIdleGroupMakesNoFenceThatItCannotCommit(t *testing.T) {
+	t.Parallel()
+	fenceScript(t, 5, func(w *World, cast []*machine) {
+		w.runFor(5 * time.Second)
+		back := w.lose(true, cast[3:]...)
+		w.runFor(storyFence / 2)
+		free := hangDisks(cast[2])
+		w.runFor(4 * storyFence)
+		back()
+		w.requireCommit("four replicas kept running, and have sound disks")
+		free()
+	})
+}
+
+func TestTheLastDisksToRecoverFromAStallThatAllShareAreNotFenced(t *testing.T) {
+	t.Parallel()
+	fenceScript(t, 5, func(w *World, cast []*machine) {
+		each(cast[1:3], func(m *machine) { m.stalledTil = w.now + 10*storyFence })()
+		each(cast[3:], func(m *machine) { m.stalledTil = w.now + 10*storyFence + storyFence/2 })()
+		w.commitLargeEntries(14 * storyFence)
+		w.expect(w.Paths["fence: made"] == 0, "nobody was fenced")
+	})
+}
+
+// An election that has long failed turns into a cold start, which needs every vote.
+func TestNoColdStartIsTriedBesideAReplicaThatHearsNobody(t *testing.T) {
+	t.Parallel()
+	script(t, planOf(3), func(w *World, cast []*machine) {
+		w.network.intercept = func(_, _ int, _ vsr.Message) bool { return true }
+		w.runFor(3 * time.Second)
+		w.network.intercept = func(_, to int, _ vsr.Message) bool { return to == cast[2].index }
+		w.expect(w.commitsWithin(2*time.Second), "the two others elected a primary")
+		w.network.intercept = nil
+	})
+}
+
+// Each failure doubles the time that a candidate waits for its votes.
+func TestAColdStartDoesNotWaitForTheVoteOfARunThatHasEnded(t *testing.T) {
+	t.Parallel()
+	script(t, planOf(3), func(w *World, cast []*machine) {
+		cast[2].crash(true)
+		w.put() // so it has the oldest log, and does not stand
+		cast[1].crash(true)
+		w.command(broker.AppendEndSession(nil, "nobody at all", 0))
+		w.runFor(50 * ms)
+		w.network.intercept = func(from, _ int, m vsr.Message) bool {
+			_, votes := m.(*vsr.Vote)
+			return votes && from == cast[2].index
+		}
+		cutPower(cast)
+		w.until("five candidacies had failed", func() bool { return cast[0].node.Status().CandidaciesLost >= 5 })
+		w.runFor(time.Second)
+		w.network.intercept = nil
+		cutPower(cast[2:])
+		w.expect(w.commitsWithin(2*time.Second), "the group started")
 	})
 }

@@ -31,18 +31,21 @@ func (o Overview) Remedy() vsr.Remedy {
 // advise puts a remedy into words. The command that starts without replicas may be for several groups, so a warning names that.
 func (o Overview) advise(remedy vsr.Remedy) (advice string) {
 	named := remedy.Replicas.List()
+	running := slices.DeleteFunc(slices.Clone(named), func(i int) bool { return o.Replicas[i].Absent() || o.Replicas[i].Opening })
 	switch remedy.Step {
 	case vsr.Wait:
 		return ""
 	case vsr.StartWithout, vsr.Replace:
 		advice = "start or replace " + ListReplicas(named)
 	case vsr.BringBack:
-		advice = fmt.Sprintf("start %s. At least %d of them must come back with its own disk; if too many disks are lost for that, "+
-			"replacing them does not help, and only \"harrowgate salvage\" does", ListReplicas(named), remedy.Needed)
+		advice = fmt.Sprintf("start %s. At least %d of them must come back with its own disk", ListReplicas(named), remedy.Needed)
+		if len(running) < remedy.Needed {
+			advice += "; if too many disks are lost for that, replacing them does not help, and only \"harrowgate salvage\" does"
+		}
 	case vsr.Salvage:
 		return fmt.Sprintf("unless some of %s get their own disks back, or can read them again, only \"harrowgate salvage\" helps", ListReplicas(named))
 	}
-	if running := slices.DeleteFunc(named, func(i int) bool { return o.Replicas[i].Absent() || o.Replicas[i].Opening }); len(running) > 0 {
+	if len(running) > 0 {
 		advice += fmt.Sprintf(". Although running, %s cannot vote, because of a disk that hangs, exits that keep coming, "+
 			"or connections to the others that fail; see the log there, and stop a replica before you replace it", ListReplicas(running))
 	}

@@ -95,8 +95,15 @@ func (r *Replica) watchFences() {
 	}
 	p := &r.primary
 	overdue, excused := r.fencer.overdue(&r.cfg, &r.work, p.roster.fenced(), r.workingBackers()), p.excused|p.roster.excusable(r.commit)
-	if overdue == 0 && excused == p.excused || !r.CanPropose() {
+	if r.commit < p.trial || !r.CanPropose() {
 		return
+	}
+	// An idle disk has given no proof lately, and a fence that cannot commit shuts out replicas that may soon be needed. So one entry goes ahead of it.
+	tried := p.trial != 0
+	if p.trial = 0; overdue == 0 && excused == p.excused {
+		return
+	} else if overdue != 0 && !tried {
+		p.trial, overdue = r.log.head().Op+1, 0
 	}
 	for _, i := range overdue.List() {
 		p.roster[i], p.acked[i] = Incarnation{Since: Stamp{r.meta.View, r.log.head().Op + 1}}, 0

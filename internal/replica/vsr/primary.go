@@ -28,6 +28,7 @@ type primary struct {
 	open      bool // that entry is applied
 	roster    Roster
 	excused   Set         // Header.Excused
+	trial     Op          // the entry that must commit before a fence is made, or 0
 	format    uint8       // from Mark
 	clock     uint64      // from Mark
 	skip      wire.Commit // numbers that the next entry passes over

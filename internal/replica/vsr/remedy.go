@@ -71,8 +71,8 @@ func ChooseRemedy(reports []Report) Remedy {
 	return Remedy{Voters: voters}
 }
 
-// mostVoters returns the largest set of replicas of which none calls another a hinderer. Of such sets it takes the one that
-// the others blame least, then that with the most whole disks, and then that with the newest log.
+// mostVoters returns the largest set of replicas of which none calls another a hinderer. Of such sets it takes the one with
+// the most whole disks, and then that with the newest log.
 //
 // Two that are out of touch blame each other. One that is blamed without that is at fault: it cannot know that it keeps exiting.
 func mostVoters(reports []Report) (best Set) {
@@ -82,16 +82,14 @@ func mostVoters(reports []Report) (best Set) {
 	}
 	var bestMerit []int64
 	for set := Set(1); set < 1<<len(reports); set++ {
-		var blame, whole, newest int64
+		var whole, newest int64
 		fits := set&faulty == 0
-		for i, r := range reports {
-			if blame += int64((r.Hinderers & set).Len()); !set.Has(i) {
-				continue
-			}
+		for _, i := range set.List() {
+			r := &reports[i]
 			fits, newest = fits && r.Answers && r.Hinderers&set == 0, max(newest, int64(r.LastNumber))
 			whole += int64(wire.Flag(!r.Lacks && !r.Damaged, 1))
 		}
-		if merit := []int64{int64(set.Len()), -blame, whole, newest}; fits && slices.Compare(merit, bestMerit) > 0 {
+		if merit := []int64{int64(set.Len()), whole, newest}; fits && slices.Compare(merit, bestMerit) > 0 {
 			best, bestMerit = set, merit
 		}
 	}

@@ -118,7 +118,7 @@ func (r *Replica) Status() Status {
 			s.State = StateViewChange
 		}
 		s.Reason, s.Waiting = r.stallReason()
-	case r.stuck() && s.Hinderers&^s.Excused != 0:
+	case r.stuck() && s.Hinderers&^s.Excused != 0 && r.lacksMembers(s.Hinderers):
 		if s.Waiting = (s.Hinderers &^ s.Excused).List(); r.Serving() {
 			s.State = StateNormal
 		}
@@ -141,6 +141,12 @@ func (r *Replica) Status() Status {
 			"until they can be read or %d other replicas with whole disks are in reach, and have the whole log among them", r.cfg.quorum())
 	}
 	return s
+}
+
+// lacksMembers reports whether the members that do not hinder are no quorum, or a cold start would add to them. If not, their disks may be full.
+func (r *Replica) lacksMembers(hinderers Set) bool {
+	members := r.voters() &^ hinderers
+	return members.Len() < r.cfg.quorum() || (members|hinderers).Len() < r.cfg.Replicas
 }
 
 // stallReason says what a replica without a primary is waiting for.

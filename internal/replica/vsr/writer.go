@@ -89,7 +89,7 @@ func (c *Config) leastPortion() int64 { return int64(max(c.ChunkBytes/64, 2*Head
 
 func (p *portion) limit(cfg *Config) int64 { return cmp.Or(p.bytes, portionGrowth*cfg.leastPortion()) }
 
-// learn gives a job's bytes a tenth of a fence's delay. That is beside the time of its sync, which a smaller job would not shorten.
+// learn gives a job's bytes half of the time after which a write is overdue. That is beside the time of its sync, which a smaller job would not shorten.
 func (p *portion) learn(cfg *Config, entries []Entry, took time.Duration) {
 	size, least := int64(0), cfg.leastPortion()
 	for i := range entries {
@@ -98,7 +98,7 @@ func (p *portion) learn(cfg *Config, entries []Entry, took time.Duration) {
 	if size <= 2*least {
 		p.sync = took
 	}
-	aim := max(cfg.FenceAfter/10, 2*cfg.Suspect, p.sync/2)
+	aim := max(latelyTimeouts*cfg.Suspect/2, p.sync/2)
 	forBytes := max(took-p.sync, min(took, aim/portionGrowth), 1)
 	bytes := int64(min(float64(size)*float64(aim)/float64(forBytes), float64(cfg.PipelineBytes)))
 	if cfg.unusual(took) == 0 { // a quick job shows only what the disk can do at least

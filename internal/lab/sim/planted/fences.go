@@ -12,7 +12,6 @@ var fenceBugs = []bug{
 	{"fence: a silent replica is excused, and its run still counts", fence,
 		"p.roster[i], p.acked[i] = Incarnation{Since: Stamp{r.meta.View, r.log.head().Op + 1}}, 0", "excused |= 1 << i"},
 	{"fence: a replica is excused before its fence is committed", fence, "r[i].isFence() && r[i].Since.Op <= commit", "r[i].isFence()"},
-	{"fence: a fence is made without a quorum of backers", fence, "if (backers &^ idle).Len() < cfg.quorum() {", "if false {"},
 	{"fence: nobody is fenced", fence, "return idle &^ fenced", "return idle & 0"},
 	{"fence: one of five is fenced as soon as two would be", fence, "idleFor(spareFactor * cfg.FenceAfter)", "idleFor(cfg.FenceAfter)"},
 	{"fence: time without a working quorum counts", work, "if serving.Len() < r.cfg.quorum() {", "if false {"},
@@ -50,6 +49,7 @@ var fenceBugs = []bug{
 	{"fence: a candidacy outlasts the runs that it invited", election, "if r.invitationIsVoid() {", "if false {"},
 	{"fence: a replica that keeps exiting is taken for a voter", work, "return s.count > fewRuns &&", "return false &&"},
 	{"fence: a stuck group refuses an operator's start", "internal/replica/vsr/without.go", "if r.hasPrimary() && !r.stuck() {", "if r.hasPrimary() {"},
+	{"fence: no entry goes ahead of a fence", fence, "overdue != 0 && !tried {", "overdue != 0 && !tried && false {"},
 	{"fence: an idle disk is not tried", work, "		w.resave = true\n", ""},
 	{"fence: an unreadable disk waits for the excused", unreadable, " && !r.unexcusedHoldTheLog(whole)", ""},
 	{"remedy: replicas that keep exiting vouch for each other", remedy, "fits := set&faulty == 0", "fits := set&faulty == 0 || true"},
@@ -71,6 +71,8 @@ var forgettingBugs = map[bug][]string{
 		"replica/vsr", "TestAVoteCountsForNothing"),
 	{"forgetting: a late beat ends a run", forgetting, " || !r.pulse.last.isBehind(m) {", " {"}: unitTest(
 		"replica/vsr", "TestALateBeatEndsNoRun"),
+	{"fence: a fence is made without a quorum of backers", fence, "if (backers &^ idle).Len() < cfg.quorum() {", "if false {"}: unitTest(
+		"replica/vsr", "TestAFenceNeedsAQuorum"),
 	{"fence: a cold start gives the excused no time to connect", absence, "return r.now < w.ends", "return false"}: unitTest(
 		"replica/vsr", "TestColdStartGivesExcusedReplicasTimeToConnect"),
 }
