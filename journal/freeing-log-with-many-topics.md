@@ -26,7 +26,7 @@ The first version paced every filling disk. Behind a stopped consumer that frees
 
 Behind a size limit the passes must go on. With four million topics in 4 GiB they held a saturated load to about 50,000 writes a second on busy cores, which is twenty times that sizing's peak.
 
-Long steps at first held the ledger's lock for 16 ms at a time, and a returning consumer got 3,000 records a second until the pass ended. They are now taken in parts.
+With pacing, a returning consumer at first got 3,000 records a second for 5 s. It was a wrong guess that long steps alone did that, by holding the ledger's lock: in parts it still got only 20,000 to 80,000. An early pass had ended a short way into the backlog, so the keeper's survey saw little that was unread, and copied it. Each kept record is then looked up in the ledger when it is read. The keeper now leaves a run of unread records whose end the sweep has not reached.
 
 ## What else held writes up
 

@@ -134,7 +134,7 @@ type keepStep struct {
 	copied  int
 
 	archives bool // the group has an archive
-	early    bool // a pass over many topics is about to show much more of the log
+	early    bool // the sweep takes long over a pass, and has yet to reach much of the log
 }
 
 // affords reports whether so many bytes may be copied to get past so many.
@@ -203,7 +203,7 @@ func (n *Node) runKeepStep(work func(*keepStep) error, limit int64) {
 	log := coldlog.NewLog(n.archivist.cache, n.applied.archive.List, n.machine.broker.NewDecoder(), n.disk, nil)
 	s := &keepStep{Keeping: n.applied.keeping, keeper: t.keeper, reader: n.machine.broker.NewReader(log), log: log, heldUp: t.heldUp, pause: keepPause}
 	s.archives = n.applied.archive.Store != ""
-	s.early = t.refusing && n.applied.sweeping && n.hasManyTopics() && s.Behind(s.Swept) > KeptLimit(limit)
+	s.early = n.hasManyTopics() && s.Behind(s.Swept) > KeptLimit(limit)
 	if s.random = cmp.Or(s.random, n.host.Random()); s.Through < n.applied.archive.Local() {
 		s.pause = archivePause
 	}
@@ -332,6 +332,7 @@ func (s *keepStep) survey(now time.Duration) (fits bool, err error) {
 	end := min(max(s.Reaching(behind-2*int64(s.room)), s.Through+1), s.Swept)
 	length := max(1, behind-s.Behind(end))
 	var unread float64 // the part of the stretch
+	var last float64   // the same of the last sample
 	var peak float64   // the most space that its copies would take, less the log that can be trimmed by then
 	for i := range int64(surveySamples) {
 		// Evenly by bytes: by commit numbers, small records would count for too much.
@@ -341,12 +342,13 @@ func (s *keepStep) survey(now time.Duration) (fits bool, err error) {
 			return false, err
 		}
 		// Each sample counts alike, though one that falls in a large record examines all of it.
-		unread += float64(len(r.Records)) / float64(max(1, r.Examined)) / surveySamples
+		last = float64(len(r.Records)) / float64(max(1, r.Examined))
+		unread += last / surveySamples
 		peak = max(peak, unread*float64(length)-float64(max(0, length*(i+1)/surveySamples-int64(s.reserve/segmentPart))))
 	}
 	// Nor is anything gained by moving a whole log of unread records, and on a full file system that would use up the reserve.
-	// An archive would take the copies as well, where no index finds them. And a stretch that the sweep has cut short shows too little.
-	futile := end == s.Swept && (s.early || s.crowded && unread > futileShare || s.archives && 2*unread > 1)
+	// An archive would take the copies as well, where no index finds them. And unread records that go on to the end of the sweep may go on far beyond it.
+	futile := end == s.Swept && (s.early && 2*last > 1 || s.crowded && unread > futileShare || s.archives && 2*unread > 1)
 	fits = !futile && unread*float64(length) <= surveyDoubt*float64(s.room)
 	// Copies that stop halfway for lack of space are worse than none. They take what a reader needs for its steps, and reading them frees no log.
 	if fits && s.crowded && !s.spent && (peak > float64(s.free-s.reserve/8) || unread*float64(length) > crowdedDoubt*float64(s.room)) {
