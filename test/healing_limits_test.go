@@ -40,3 +40,17 @@ func TestAReplicaIsRebuiltWhileABackupIsFullerThanThePrimary(t *testing.T) {
 	c.must(c.EnrolSpares(c.ctx(), 1, time.Second), c.Replicas[2].Kill())
 	c.awaitSeats(1)
 }
+
+func TestAReplicaIsRebuiltWhileAnotherHasFallenBehindForLackOfRoom(t *testing.T) {
+	slow.Skip(t)
+	c := start(t, local.Options{Replicas: 5, Edges: 1, DiskBudget: config.MinDiskBudget * 3 / 2})
+	small := c.Replicas[4]
+	file, err := config.LoadReplica(small.Dir)
+	file.DiskBudget = config.MinDiskBudget
+	c.must(err, file.Save(), small.Stop(), small.Start())
+	c.ready()
+	c.eventually("a roomy replica leads", func() error { _, err := c.tryCommand("handover", "--to", "0"); return err })
+	c.fillDisk()
+	c.must(c.EnrolSpares(c.ctx(), 1, time.Second), c.Replicas[2].Kill())
+	c.awaitSeats(1)
+}

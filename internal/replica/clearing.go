@@ -47,7 +47,7 @@ func (n *Node) wantsClearing(now time.Duration) bool {
 		return false
 	}
 	s := n.budget.Space(0)
-	return (t.refusing || s.Room < s.Capacity/16) && !n.spentForCopies() && n.Format().Has(rule.LargestInterestsGoFirst)
+	return (t.refusing || s.Room < s.Capacity/16) && !n.spentForCopies() && n.Format().Has(rule.VisitsOutOfTurn)
 }
 
 // A clearing is one step.

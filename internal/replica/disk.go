@@ -123,7 +123,7 @@ func (n *Node) fitRetention() {
 		fit = broker.Fit{Of: limit, Bytes: largest}
 	}
 	fit.Pass = n.sweepPace()
-	if fit != t.fit && n.Format().Has(rule.LargestInterestsGoFirst) {
+	if fit != t.fit && n.Format().Has(rule.FitToDisk) {
 		t.fit = fit
 		t.sweep.hurryIf(t.refusing)
 		n.enqueue(sender{numbers: 1}, broker.AppendFit(nil, fit))

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -45,42 +46,53 @@ func TestAGatewayReadsItsBacklogAtQoS2OnAFullFileSystem(t *testing.T) {
 	for _, c := range []struct{ size, percent int }{{30, 18}, {30, 28}, {200, 20}, {200, 22}} {
 		t.Run(fmt.Sprintf("%d bytes each in %d%% of the budget", c.size, c.percent), func(t *testing.T) {
 			t.Parallel()
-			const budget = 8 << 20
-			l, billing := stoppedConsumer(t, budget, budget*7/8)
-			valve := follower{name: "valve", prefix: "valves/", gateway: true}
-			l.issue(valve)
-			expect(t, "its open", valve.do(l, wire.PositionOpen, 0), wire.OK)
-			var commits []wire.Commit
-			for request := wire.RequestNum(1); len(commits)*(c.size+70) < budget*c.percent/100; request += 8 {
-				commands := submitOf("control", request, c.size, slices.Repeat([]string{"valves/1"}, 8)...)
-				commands.Priority = true
-				expect(t, "commands", l.outcome(l.settle(commands)), wire.Applied)
-				for i := range wire.Commit(8) {
-					commits = append(commits, l.node.Status().Number-7+i)
-				}
-				l.pass(TickInterval)
-			}
-			for i := 0; l.write(fmt.Sprint("meter-", i), 1, budget/500) == wire.Applied; i++ {
-				l.pass(2 * TickInterval)
-				billing.do(l, wire.PositionAdvance, l.node.Status().Number)
-			}
-			l.useReserve(priorityShare)
-			billing.do(l, wire.PositionAdvance, l.node.Status().Number)
-			l.pass(settleTime)
-			expect(t, "the disk is full", l.node.applied.Full, true)
-
-			revises := valve.connectAtQoS2(l)
-			for read, refused := 0, 0; l.node.applied.Full; l.pass(TickInterval) {
-				if read < len(commits) && revises() && revises() && valve.do(l, wire.PositionAdvance, commits[read]) == wire.OK {
-					read++
-				} else if l.pass(time.Second); refused == 30 {
-					t.Fatalf("it has stalled after %d of %d commands, at %+v", read, len(commits), l.node.Status().Room)
-				} else {
-					refused++
-				}
-			}
+			expect(t, "the outcome", readAtQoS2(t, "valves/1", c.size, c.percent), nil)
 		})
 	}
+}
+
+func TestAGatewayReadsEmptyCommandsAtQoS2OnAFullFileSystem(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, readAtQoS2(t, "v", 0, 30))
+}
+
+// readAtQoS2 returns an error if the gateway stalls before the disk has room. Its commands take about so many percent of the budget.
+func readAtQoS2(t *testing.T, topic string, size, percent int) error {
+	const budget = 8 << 20
+	l, billing := stoppedConsumer(t, budget, budget*7/8)
+	valve := follower{name: "valve", prefix: "v", gateway: true}
+	l.issue(valve)
+	expect(t, "its open", valve.do(l, wire.PositionOpen, 0), wire.OK)
+	var commits []wire.Commit
+	for request := wire.RequestNum(1); len(commits)*(size+len(topic)+62) < budget*percent/100; request += 8 {
+		commands := submitOf("control", request, size, slices.Repeat([]string{topic}, 8)...)
+		commands.Priority = true
+		expect(t, "commands", l.outcome(l.settle(commands)), wire.Applied)
+		for i := range wire.Commit(8) {
+			commits = append(commits, l.node.Status().Number-7+i)
+		}
+		l.pass(TickInterval)
+	}
+	for i := 0; l.write(fmt.Sprint("meter-", i), 1, budget/500) == wire.Applied; i++ {
+		l.pass(2 * TickInterval)
+		billing.do(l, wire.PositionAdvance, l.node.Status().Number)
+	}
+	l.useReserve(priorityShare)
+	billing.do(l, wire.PositionAdvance, l.node.Status().Number)
+	l.pass(settleTime)
+	expect(t, "the disk is full", l.node.applied.Full, true)
+
+	revises := valve.connectAtQoS2(l)
+	for read, refused := 0, 0; l.node.applied.Full; l.pass(TickInterval) {
+		if read < len(commits) && revises() && revises() && valve.do(l, wire.PositionAdvance, commits[read]) == wire.OK {
+			read++
+		} else if l.pass(time.Second); refused == 30 {
+			return fmt.Errorf("it has stalled after %d of %d commands, at %+v", read, len(commits), l.node.Status().Room)
+		} else {
+			refused++
+		}
+	}
+	return nil
 }
 
 // connectAtQoS2 returns a function that stores a step of a delivery, and reports whether that was taken at once.
@@ -97,4 +109,22 @@ func (f follower) connectAtQoS2(l *link) (revises func() bool) {
 		frame := l.answers[l.settle(command(wire.Submit{Session: id}))]
 		return frame != nil && a.Decode(frame.Body()) == nil && a.Result == wire.OK
 	}
+}
+
+// The reserve always keeps two pieces, and the ends of the log's files are not counted.
+func TestAFolderStaysWithinAVerySmallBudgetWhileAConsumerCommits(t *testing.T) {
+	b := newTinyBacklog(t, 0)
+	b.useReserve(priorityShare)
+	var shown error
+	for i := wire.Commit(0); i < tinyRecords && shown == nil; i++ {
+		b.billing.do(b.link, wire.PositionAdvance, b.first+i)
+		b.pass(TickInterval)
+		d := b.disks[b.backup(0)]
+		d.fs.SetCapacity(1 << 40)
+		if free, _ := d.fs.Free(); 1<<40-free > tinyBudget {
+			held := 1<<40 - free
+			shown = fmt.Errorf("the folder holds %d bytes of %d", held, tinyBudget)
+		}
+	}
+	knownbug.Expect(t, shown)
 }

@@ -251,6 +251,11 @@ const (
 
 	LargestInterestsGoFirst Rule = 8 // when spared records do not fit, those of the prefixes and filters that hold the most are given up, and not all
 
+	// Disks that fill.
+
+	FitToDisk       Rule = 8 // the primary lowers a size limit that checkpoints leave no room for, and paces the sweep by the room that is left
+	VisitsOutOfTurn Rule = 8 // the primary can have the sweep visit some topics at once
+
 	// Histories. These are messages, which a node sends to any other that speaks the format.
 
 	SalvagedGroups Rule = 8 // edges and replicas pass on the proof that a group has a later history

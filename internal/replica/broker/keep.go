@@ -69,10 +69,10 @@ func (b *Broker) roomCommand() error {
 		return nil
 	case cmd.Kind == kindStopSparing && b.entry.Format.Has(rule.LargestInterestsGoFirst):
 		return b.giveUp(cmd.Body)
-	case cmd.Kind == kindFit && b.entry.Format.Has(rule.LargestInterestsGoFirst) && c.Len() == 24:
+	case cmd.Kind == kindFit && b.entry.Format.Has(rule.FitToDisk) && c.Len() == 24:
 		b.topicLog.SetFit(Fit{Of: int64(c.U64()), Bytes: int64(c.U64()), Pass: int64(c.U64())})
 		return nil
-	case cmd.Kind == kindVisit && b.entry.Format.Has(rule.LargestInterestsGoFirst):
+	case cmd.Kind == kindVisit && b.entry.Format.Has(rule.VisitsOutOfTurn):
 		return b.visit(cmd.Body)
 	}
 	b.stopAtUnknown()

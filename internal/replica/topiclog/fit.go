@@ -33,7 +33,7 @@ func (st *State) sizeLimit() int64 {
 //
 //	| of 8 | bytes 8 | pass 8 |
 var FitSection = checkpoint.Section[*State]{
-	Name: "fit", Since: rule.LargestInterestsGoFirst,
+	Name: "fit", Since: rule.FitToDisk,
 	Capture: func(st *State) checkpoint.Image {
 		f := st.release.fit
 		if f == (Fit{}) {
