@@ -6,8 +6,8 @@
 
 **Cause.** Replicas differ by a few mebibytes. A backup that is full under a primary that is not counts as troubled, and a move waited until no other replica was.
 
-**Fix.** A move does not wait for a replica whose only trouble is that. It is level, and votes.
+**Fix.** A move does not wait for a replica whose only trouble is that. It is level, and votes. Nor does a lost replica's rebuild wait for one that has fallen behind for lack of room, which a test of the same mistake showed.
 
-**Test.** `TestAReplicaIsRebuiltWhileABackupIsFullerThanThePrimary`.
+**Test.** `TestAReplicaIsRebuiltWhileABackupIsFullerThanThePrimary` and `TestAReplicaIsRebuiltWhileAnotherHasFallenBehindForLackOfRoom`.
 
 **Cost.** None known.

@@ -147,8 +147,8 @@ func (h host) CheckOthers(ctx context.Context, but int, ready []int) error {
 			continue
 		}
 		troubled++
-		// Moving a replica that is out of step costs no margin, and an excused one may never come back.
-		alike := status.Standings[but].Trouble != "" && (standing.Excused || slices.Contains(ready, i))
+		// Moving a replica that is out of step costs no margin, and one that is excused or has no room may never catch up.
+		alike := status.Standings[but].Trouble != "" && (standing.Excused || standing.NoRoom || slices.Contains(ready, i))
 		if i != but && !alike || troubled > len(status.Standings)/2 {
 			return fmt.Errorf("replica %d must be in step first, and %s", i, standing.Describe())
 		}
