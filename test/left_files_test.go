@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -147,35 +149,95 @@ func (c *cluster) leaveAnothersFiles(dir string, unnamed bool, revoked ...string
 	}
 }
 
-func TestStartNamesAWayOutForDisksThatWereCarriedToMovingReplicas(t *testing.T) {
+// carry starts the machines that some stopped replicas were told to move to, each with its replica's disk.
+func (m *removal) carry(replicas ...*local.Replica) {
+	for _, r := range replicas {
+		dir := m.t.TempDir()
+		m.must(os.Rename(filepath.Join(r.Dir, config.DataFolder), filepath.Join(dir, config.DataFolder)))
+		m.copyOver(r, dir)
+		m.startArrival(r, dir)
+	}
+}
+
+func TestDisksThatWereCarriedToMovingReplicasStartOnceTheyAreConfirmed(t *testing.T) {
+	t.Parallel()
+	for carried, command := range map[int]string{3: "start --disks-are-current", 2: "start --disks-are-current --without 2"} {
+		t.Run(command, func(t *testing.T) {
+			m := startRemoval(t, smallCluster)
+			meter := m.client("meter", 1)
+			m.publish(meter, "t", "one")
+			for i := range carried {
+				m.operator.command(argv(fmt.Sprint("move ", i, " --host 127.0.0.", 2+i)))
+			}
+			m.must(m.EachReplica((*local.Replica).Kill))
+			m.carry(m.Replicas[:carried]...)
+			m.eventually("status names the command", func() error {
+				out, err := m.operator.tryCommand("status")
+				return mentions(fmt.Sprint(out, err), listOf("The data of replicas 0, 1", "harrowgate start --disks-are-current"))
+			})
+			if out, err := m.operator.tryCommand("start", "--without", "2"); err == nil {
+				t.Fatalf("the disks counted unconfirmed: %s", out)
+			}
+			m.operator.command(argv(command + " --timeout 50s"))
+			m.publish(meter, "t", "two")
+			m.expectToRead("one", "two")
+		})
+	}
+}
+
+// expectToRead is expectRecords of topic t, for a cluster of which not every replica runs under the harness.
+func (c *cluster) expectToRead(want ...string) {
+	c.t.Helper()
+	if got, _ := c.readUntil(c.consumer(client.ConsumerConfig{Prefix: "t"}), want[len(want)-1]); !slices.Equal(got, want) {
+		c.t.Errorf("it has %q, want %q", got, want)
+	}
+}
+
+// The machines have data from an earlier stay, and the edge has seen a later write.
+func TestMovingReplicasAreNotSeatedOnDisksThatLackAWrite(t *testing.T) {
 	m := startRemoval(t, smallCluster)
-	m.publish(m.client("meter", 1), "t", "one")
+	meter := m.client("meter", 1)
+	m.publish(meter, "t", "one")
+	m.must(m.EachReplica((*local.Replica).Stop))
+	var early []string
+	for _, r := range m.Replicas {
+		early = append(early, t.TempDir())
+		m.must(os.CopyFS(filepath.Join(early[r.Index], config.DataFolder), os.DirFS(filepath.Join(r.Dir, config.DataFolder))))
+	}
+	m.must(m.EachReplica((*local.Replica).Start))
+	m.publish(meter, "t", "two")
 	for i := range m.Replicas {
 		m.operator.command(argv(fmt.Sprint("move ", i, " --host 127.0.0.", 2+i)))
 	}
 	m.must(m.EachReplica((*local.Replica).Kill))
-	carried := map[*local.Replica]string{}
-	for _, r := range m.Replicas {
-		carried[r] = t.TempDir()
-		m.must(os.Rename(filepath.Join(r.Dir, config.DataFolder), filepath.Join(carried[r], config.DataFolder)))
-		m.copyOver(r, carried[r])
-		m.startArrival(r, carried[r])
-	}
-	confirm := func() error {
-		_, err := m.operator.tryCommand("start", "--disks-are-current")
-		return err
-	}
-	m.eventually("the refusal names the way out", func() error { return mentions(fmt.Sprint(confirm()), listOf("harrowgate replace 0")) })
-
 	for i, r := range m.Replicas {
-		_, _ = m.arrivals[r].Process.Kill(), m.arrivals[r].Wait()
-		m.operator.command(argv(fmt.Sprint("replace ", i)))
-		m.copyOver(r, carried[r])
-		r.Command = m.arrivals[r].Args
+		m.copyOver(r, early[i])
+		m.startArrival(r, early[i])
 	}
-	m.must(m.EachReplica((*local.Replica).Start))
-	m.eventually("the disks are confirmed", confirm)
-	clear(m.arrivals)
-	m.settle()
-	m.expectRecords("t", "one")
+	m.eventually("the disks are refused", func() error {
+		out, err := m.operator.tryCommand("start", "--disks-are-current")
+		if err == nil {
+			t.Fatalf("the group has started without a write: %s", out)
+		}
+		return mentions(err.Error(), listOf("so they are not current"))
+	})
+	m.must(m.EachReplica((*local.Replica).Start)) // none of which has been shut out
+	m.publish(meter, "t", "three")
+	m.expectRecords("t", "one", "two", "three")
+}
+
+// Version 0.7.0 marked neither the stay nor the folder, and the clock that dated the move was ahead of the host's.
+func TestDataThatAnEarlierVersionServedFromIsNotTakenForAnEarlierStays(t *testing.T) {
+	m := startRemoval(t, smallCluster)
+	m.leaveData(false)
+	r := m.Replicas[1]
+	dir := r.Command[len(r.Command)-1]
+	m.must(m.EachReplica((*local.Replica).Kill))
+	data, early := filepath.Join(dir, config.DataFolder), time.Now().Add(-time.Hour)
+	m.must(os.Remove(filepath.Join(data, "stay.json")), os.Remove(filepath.Join(dir, config.MadeFile)), os.Chtimes(filepath.Join(data, "marker.born"), early, early))
+	m.must(m.Replicas[0].Start(), r.Start())
+	m.eventually("two disks are enough", func() error {
+		_, err := m.operator.tryCommand("start", "--without", "2")
+		return err
+	})
 }

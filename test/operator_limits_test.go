@@ -20,11 +20,15 @@ func TestAReplacementThatNoNodeAnswersNamesNoHostThatTheReplicaHasLeft(t *testin
 	moved := day.arrivals[day.Replicas[1]]
 	_, _ = moved.Process.Kill(), moved.Wait()
 	day.must(day.Edges[0].Kill(), day.EachReplica((*local.Replica).Kill))
-	var shown error
-	if out, err := night.operator.tryCommand("replace", "1", "--timeout", "50s"); err == nil && strings.Contains(out, "to 127.0.0.1") {
-		shown = fmt.Errorf("it names the old host: %s", out)
-	}
-	knownbug.Expect(t, shown)
+	night.operator.commandFails(argv("replace 1 --timeout 50s"), "may have moved it", "--host")
+	day.must(day.Edges[0].Start())
+	day.eventually("the edge tells where it is", func() error {
+		out, err := night.operator.tryCommand("replace", "1", "--timeout", "50s")
+		if err == nil {
+			day.must(mentions(out, listOf("to 127.0.0.2")))
+		}
+		return err
+	})
 }
 
 // The edge's binary port is at an address that the replicas do not know, as if a firewall were in their way.

@@ -68,7 +68,7 @@ func (c *cluster) backUpAndConfirm() (restore func()) {
 			if len(overview.Copies()) < len(c.Replicas) {
 				return errors.New("not every replica has started")
 			}
-			return c.Admin.ConfirmDisks(c.ctx(), overview)
+			return c.Admin.ConfirmDisks(c.ctx(), &overview)
 		})
 		c.ready()
 	}

@@ -11,13 +11,18 @@ import (
 	"corvale.example/harrowgate/internal/ops/config"
 )
 
-// restoreWithEditedAddresses restores from a copy of some of the folder's files, whose cluster.toml has other ports. It starts nothing.
+// withEditedAddresses returns a copy of some of the folder's files, whose cluster.toml has other ports.
+func (c *cluster) withEditedAddresses(patterns ...string) *cluster {
+	edited := c.copyFolder(patterns...)
+	c.must(os.Rename(filepath.Join(c.elsewhere().Dir, config.ClusterFile), filepath.Join(edited.Dir, config.ClusterFile)))
+	return edited
+}
+
+// restoreWithEditedAddresses restores from such a copy. It starts nothing.
 func (c *cluster) restoreWithEditedAddresses(patterns ...string) *cluster {
 	store, out := c.t.TempDir(), filepath.Join(c.t.TempDir(), "restored")
 	c.command([]string{"backup", "--to", store, "--timeout", "50s"})
-	edited := c.copyFolder(patterns...)
-	c.must(os.Rename(filepath.Join(c.elsewhere().Dir, config.ClusterFile), filepath.Join(edited.Dir, config.ClusterFile)))
-	edited.command([]string{"restore", "--from", store, "--out", out, "--replace-parent"})
+	c.withEditedAddresses(patterns...).command([]string{"restore", "--from", store, "--out", out, "--replace-parent"})
 	next, err := config.LoadCluster(out)
 	c.must(err)
 	return &cluster{&local.Cluster{Dir: out, Config: next}, c.t}
@@ -68,5 +73,21 @@ func TestASuccessorStopsAParentOfTheLastRelease(t *testing.T) {
 			}
 			parent.awaitReplaced(1)
 		})
+	}
+}
+
+// Another operator has added the edge, and no names.bin is left, so only the survivor's log has its address.
+func TestASalvageVisitsAnEdgeThatOnlyItsLogKnowsOf(t *testing.T) {
+	parent := startParent(t)
+	edited := parent.withEditedAddresses("authority/*")
+	added := commandJSON[struct{ Addresses config.EdgeAddresses }](parent.copyWithAuthority(), "add-edge", "127.0.0.2").Addresses
+	parent.agree()
+	data := filepath.Join(t.TempDir(), "data")
+	parent.must(parent.EachReplica((*local.Replica).Kill), os.CopyFS(data, os.DirFS(parent.Replicas[0].Data)))
+	dir, _ := edited.salvageTo("--data", data, "--replace-parent")
+	edge, err := config.LoadEdge(filepath.Join(dir, "edge-0"))
+	parent.must(err)
+	if visited, err := edge.ParentEdges(); !slices.Contains(visited, added.Binary) {
+		t.Errorf("the new edge visits %q, and not %s: %v", visited, added.Binary, err)
 	}
 }

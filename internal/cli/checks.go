@@ -42,17 +42,28 @@ const silenceLasts = 30 * time.Second
 
 // isClusterSilent is asked before the folder's lock is taken, so that commands wait for a silent cluster side by side.
 func (op *Operator) isClusterSilent(ctx context.Context) bool {
-	c := op.Cluster
-	if c.HasForks() {
-		admin.AwaitNames(ctx, c)
-		c = admin.ServingWithin(ctx, c, admin.DefaultTimeout)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	filed, heard := op.Cluster, make(chan bool, 2)
+	go func() {
+		answered, _ := rotating.CheckCurrent(ctx, filed) // its verdict counts only under the lock
+		heard <- answered
+	}()
+	go func() { // the folder's replicas may all have retired
+		admin.AwaitNames(ctx, filed)
+		now := admin.ServingWithin(ctx, filed, admin.DefaultTimeout)
+		heard <- !slices.Equal(now.Replicas, filed.Replicas) || !slices.Equal(now.Histories(), filed.Histories())
+	}()
+	for range cap(heard) {
+		if <-heard {
+			return false
+		}
 	}
-	answered, _ := rotating.CheckCurrent(ctx, c) // its verdict counts only under the lock
-	return !answered
+	return true
 }
 
 // OnAuthority completes a command that issues certificates, which needs no cluster. If the
-// cluster does answer, the command first checks the folder's authority and this machine's clock against it.
+// cluster does answer, the command first learns of its groups, and checks the folder's authority and this machine's clock against it.
 func OnAuthority(cmd *cobra.Command, run Operation) *cobra.Command {
 	Alone(cmd).Annotations[needsNoCluster] = ""
 	return OnFolder(cmd, func(ctx context.Context, op *Operator, args []string) error {

@@ -98,7 +98,7 @@ func OnFolder(cmd *cobra.Command, run Operation) *cobra.Command {
 			op.Locked = true
 		}
 		op.Filed = op.Cluster
-		if op.Contact.Offline = silent && time.Since(asked) < silenceLasts; op.Cluster.HasForks() && !op.Contact.Offline {
+		if op.Contact.Offline = silent && time.Since(asked) < silenceLasts; (canBeOffline || op.Cluster.HasForks()) && !op.Contact.Offline {
 			op.findReplicas(cmd.Context())
 		}
 		return audited(cmd, run)(cmd.Context(), op, args)

@@ -148,7 +148,7 @@ func Survey(ctx context.Context, op *cli.Operator) Report {
 	for i, answer := range edges {
 		stray := describeStray(op, op.Cluster.EdgeID(i), answer)
 		if errors.Is(answer.Err, admin.ErrNotServing) {
-			answer.Value = edgeserver.Status{NotReady: answer.Err.Error(), Stats: edge.Stats{Primary: -1}}
+			answer.Value = edgeserver.Status{NotReady: answer.Err.Error(), Stats: edge.Stats{Primary: -1}, Whereabouts: answer.Value.Whereabouts}
 		} else if answer.Err != nil {
 			s.Edges = append(s.Edges, edgeStatus{Index: op.Cluster.EdgeID(i), Error: answer.Err.Error(), stray: stray})
 			continue

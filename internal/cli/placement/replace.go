@@ -71,6 +71,9 @@ it votes or answers.`,
 		if r := status.Replicas[index]; r.Error == "" {
 			return fmt.Errorf("replica %d is running (its status is %s); stop it first, or see \"harrowgate move\"", index, r.Status.Status)
 		}
+		if err := checkPlaceIsKnown(op, status, index, *host); err != nil {
+			return fmt.Errorf("nothing was replaced: %w", err)
+		}
 		shutOut, moves := status.Places()
 		op.Cluster = op.Cluster.WithMoves(op.Client.Group.Index, moves) // a spare may have taken over since the command began
 		clusterstatus.LearnMovePlans(op, op.Client.Group.Index, status)
@@ -122,6 +125,29 @@ it votes or answers.`,
 		}
 		return errors.Join(err, op.Print(done, func(w io.Writer) { done.write(w, op.Cluster) }))
 	})
+}
+
+// checkPlaceIsKnown fails if no replica of the group answers, and another operator may have put the replica elsewhere.
+func checkPlaceIsKnown(op *cli.Operator, status clusterstatus.Report, index int, host string) error {
+	if clusterstatus.KnowsOfMoves(status) || folders.IsUnstarted(op.Cluster) || folders.CheckNotStandby(op.Cluster) != nil {
+		return nil
+	}
+	group := op.Client.Group.Index
+	filed, heard, disputed := op.Cluster.Lineup(group), false, false
+	for _, e := range status.Edges {
+		if e.Status == nil {
+			continue
+		}
+		told, news := e.LineupAfter(filed, group)
+		if told.Number > filed.Number {
+			return fmt.Errorf("%s tells of a resize that this folder lacks, and no replica confirms that; start a replica or the other edges, or use the newest copy of the folder", pki.EdgeName(e.Index))
+		}
+		heard, disputed = true, disputed || news && told.Replicas[index].Peer != filed.Replicas[index].Peer
+	}
+	if host == "" && (!heard || disputed) {
+		return fmt.Errorf("too few nodes answer to show that the replica is still on %s, and another operator may have moved it; start another replica, or name the new machine with --host", config.Host(filed.Replicas[index].Peer))
+	}
+	return nil
 }
 
 // AddBudgetFlag adds the flag that gives a replica's disk budget.

@@ -50,7 +50,7 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 	olderAuthority, revoked := addOlderAuthorityFlag(cmd), addRevocationsFlags(cmd)
 	return cli.OnCluster(cli.Alone(cmd), func(ctx context.Context, op *cli.Operator, args []string) error {
 		index, err := op.ReplicaIndex(args[0])
-		if err != nil {
+		if err = cmp.Or(err, folders.CheckNotStandby(op.Cluster)); err != nil {
 			return err
 		}
 		switch {

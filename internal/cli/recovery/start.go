@@ -93,7 +93,7 @@ func startOnCurrentDisks(ctx context.Context, op *cli.Operator) error {
 		if status.DoubtsDisks() == "" {
 			continue
 		}
-		if err := op.Groups[group].ConfirmDisks(ctx, status.Overview); err != nil {
+		if err := op.Groups[group].ConfirmDisks(ctx, &status.Overview); err != nil {
 			return err
 		}
 		confirmed = append(confirmed, group)
@@ -118,7 +118,7 @@ func startOnCurrentDisks(ctx context.Context, op *cli.Operator) error {
 func awaitOpened(ctx context.Context, op *cli.Operator) clusterstatus.Report {
 	for end := time.Now().Add(op.Timeout / 2); ; time.Sleep(clusterstatus.PollInterval) {
 		status := clusterstatus.Survey(ctx, op)
-		starting := slices.ContainsFunc(status.Replicas, func(r admin.Replica) bool { return r.Absent() || r.Opening })
+		starting := slices.ContainsFunc(status.Replicas, func(r admin.Replica) bool { return (r.Absent() || r.Opening) && !r.Carried() })
 		if !starting || status.Primary != nil || time.Now().After(end) || ctx.Err() != nil {
 			return status
 		}
@@ -173,7 +173,7 @@ func startGroupWithout(ctx context.Context, op *cli.Operator, absent []int, curr
 	if doubt := status.DoubtsDisks(); doubt != "" && !current {
 		return nil, fmt.Errorf("%s. If they are current, add --disks-are-current. If not, go back in time with \"harrowgate salvage\"", doubt)
 	} else if doubt != "" {
-		if err := op.Client.ConfirmDisks(ctx, status.Overview); err != nil {
+		if err := op.Client.ConfirmDisks(ctx, &status.Overview, absent...); err != nil {
 			return nil, err
 		}
 	}

@@ -46,11 +46,14 @@ func (f *following) start() {
 	}
 	t := &task{w: w}
 	follower := &moving.Follower{
-		Goal: f.goal(t), Roams: m.seated, Leftover: m.former != nil && m.onCopy, Lineup: m.lineupNumber(), Home: m.index % len(f.sources()), Rate: pick[int64](w.rand, 50_000, 1<<20),
+		Goal: f.goal(t), Roams: m.seated, Lineup: m.lineupNumber(), Home: m.index % len(f.sources()), Rate: pick[int64](w.rand, 50_000, 1<<20),
 		Book: fixedBook(len(f.sources())), Disk: disk, Budget: cmp.Or(m.budget, w.plan.DiskBudget), Clock: taskClock{w, t, f.speed}, Tell: f.tell, Gained: func() { f.gains++ },
 		Dial: func(_ context.Context, i int, _ string) (net.Conn, error) { return f.dial(t, f.sources()[i]) },
 	}
-	if found.Meta.Whole && !follower.Leftover || m.former == nil && !moving.MayBeACopy(disk, found, m.lineupNumber()) {
+	if m.former != nil && m.onCopy {
+		follower.Leftover = &moving.Leftover{Head: found.Head}
+	}
+	if found.Meta.Whole && follower.Leftover == nil || m.former == nil && !moving.MayBeACopy(disk, found, m.lineupNumber()) {
 		m.begin()
 		m.runNode(disk, found)
 		return

@@ -21,7 +21,7 @@ type Backend interface {
 	Status(ctx context.Context) (Status, error)
 
 	// Opening reports that the replica is still checking its data folder. Until it has
-	// finished, only Status and Revoked are called.
+	// finished, only Status, Revoked and TakePlace are called.
 	Opening() bool
 
 	// These read applied state on any replica, or return ErrNotServing.
@@ -52,6 +52,8 @@ type Backend interface {
 
 	// ConfirmDisks records an operator's confirmation that the group's disks are current.
 	ConfirmDisks(ctx context.Context) error
+	// TakePlace has a replica's new machine stop waiting for a group to copy from, and start on the disk that it has. That counts as a copy.
+	TakePlace() error
 
 	// Revoked reports whether the replica knows a certificate to be revoked.
 	Revoked(id pki.Identity) bool

@@ -182,11 +182,12 @@ func (f *finding) seek(ctx context.Context, c config.Cluster, group int, credent
 	if f.serves {
 		return l
 	}
-	// The replicas that the file lists may have retired and gone, or been replaced without knowing it. An edge's word counts only if replicas bear it out.
+	// The replicas that the file lists may have retired and gone, or been replaced without knowing it.
+	// One edge's word counts only if replicas bear it out, since that edge may be stolen.
 	edges := newNodes(credential.ClientTLS(pki.RoleEdge), c.HTTPSAddresses())
 	defer edges.http.CloseIdleConnections()
 	borneOut := func(e Whereabouts) bool {
-		told, news := e.lineupAfter(l, group)
+		told, news := e.LineupAfter(l, group)
 		if news {
 			told, news = f.followLineups(ctx, n, []config.Lineup{told})
 		}
@@ -216,14 +217,32 @@ func (f *finding) seek(ctx context.Context, c config.Cluster, group int, credent
 	seated.learnFromSpares(told, len(l.Replicas))
 	for _, a := range told {
 		if borneOut(Whereabouts{Moves: map[int][]config.Residence{group: a.Value.Moves}}) {
-			break
+			return l
+		}
+	}
+	if agreed := agreedWhereabouts(news, group); !answered {
+		if told, later := agreed.LineupAfter(l, group); later {
+			f.hearMoves(told.Number, agreed.Moves[group])
+			return told
 		}
 	}
 	return l
 }
 
-// lineupAfter returns a group's replicas where the edge has them, and reports whether that is news to one who knows of a lineup.
-func (e Whereabouts) lineupAfter(known config.Lineup, group int) (config.Lineup, bool) {
+// agreedWhereabouts returns the answer that most of the edges give for a group, or else an empty one.
+func agreedWhereabouts(edges []Answer[Whereabouts], group int) Whereabouts {
+	witnesses := map[string]int{}
+	for _, a := range edges {
+		word := fmt.Sprint(a.Value.Lineups[group], a.Value.Moves[group])
+		if witnesses[word]++; witnesses[word] > len(edges)/2 {
+			return a.Value
+		}
+	}
+	return Whereabouts{}
+}
+
+// LineupAfter returns a group's replicas where the edge has them, and reports whether that is news to one who knows of a lineup.
+func (e Whereabouts) LineupAfter(known config.Lineup, group int) (config.Lineup, bool) {
 	told, err := config.ParseLineup(e.Lineups[group])
 	if err != nil {
 		told = known

@@ -187,11 +187,10 @@ func (o Overview) CheckConfirm(absent []int, seen uint64, by string) error {
 		return err
 	}
 	var newest uint64
-	started := o.Primary != nil
 	for _, r := range o.Replicas {
-		newest, started = max(newest, r.LastNumber), started || r.PutBack != nil
+		newest = max(newest, r.LastNumber)
 	}
-	if started {
+	if o.started() {
 		return nil // the operator overrules the edge, and no absent disk can still be started from
 	}
 	if err := o.checkPresent(absent); err != nil {
@@ -204,8 +203,17 @@ func (o Overview) CheckConfirm(absent []int, seen uint64, by string) error {
 	return nil
 }
 
-// ConfirmDisks tells each replica that answers in an overview that the group's disks are current.
-func (c *Client) ConfirmDisks(ctx context.Context, o Overview) (err error) {
+// started reports whether the group has had a primary since its disks were opened.
+func (o Overview) started() bool {
+	return o.Primary != nil || slices.ContainsFunc(o.Replicas, func(r Replica) bool { return r.PutBack != nil })
+}
+
+// ConfirmDisks tells each replica that answers in an overview that the group's disks are current. It brings the overview up to date
+// if that takes a Carried machine, which it leaves alone if the group is to start without that replica.
+func (c *Client) ConfirmDisks(ctx context.Context, o *Overview, absent ...int) (err error) {
+	if *o, err = c.seatCarried(ctx, *o, absent); err != nil {
+		return err
+	}
 	for _, r := range o.Replicas {
 		if r.Absent() {
 			continue

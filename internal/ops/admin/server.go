@@ -70,6 +70,7 @@ func Serve(ctx context.Context, listener net.Listener, own *pki.Credential, back
 	mux.Handle("POST "+pathHandover, handle(s, s.handover))
 	mux.Handle("POST "+pathStart, handle(s, s.start))
 	mux.Handle("POST "+pathConfirmDisks, handle(s, s.confirmDisks))
+	mux.Handle("POST "+pathTakePlace, handle(s, s.takePlace))
 	mux.Handle("POST "+pathRestoreReview, handle(s, inTurn(s, s.reviewRestore)))
 	mux.Handle("POST "+PathCertificate, handle(s, s.takeCertificate))
 	s.routeBackups(mux)
@@ -121,7 +122,7 @@ func handle[In, Out any](s *server, do func(context.Context, call[In]) (Out, err
 		if s.backend.Date().After(r.TLS.PeerCertificates[0].NotAfter) {
 			return nil, fmt.Errorf("%w: this admin certificate has expired", ErrForbidden)
 		}
-		if r.URL.Path != pathStatus && r.URL.Path != PathCertificate && s.backend.Opening() {
+		if r.URL.Path != pathStatus && r.URL.Path != PathCertificate && r.URL.Path != pathTakePlace && s.backend.Opening() {
 			return nil, fmt.Errorf("%w: the replica is checking its log", ErrNotServing)
 		}
 		c := call[In]{by: operator.Name, query: r.URL.Query()}

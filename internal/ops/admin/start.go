@@ -90,10 +90,9 @@ func (o Overview) checkPresent(absent []int) error {
 			return fmt.Errorf("replica %d does not answer (%s), and may have the newest disk; start it, or name it with --without", r.Index, r.Error)
 		case r.Error != "":
 			return fmt.Errorf("replica %d does not answer either (%s); start it, or name it too", r.Index, r.Error)
+		case r.Carried() && o.DoubtsDisks() != "": // so the operator must confirm the disks, which seats it
 		case r.Arriving:
-			return fmt.Errorf("only the new machine of replica %d answers, which has yet to take over; start the old one, or name it too. "+
-				"If the old one's disk was carried there, stop the new one, run \"harrowgate replace %[1]d\", copy that folder over the new one's, "+
-				"keeping its data, and start it. Do so for each carried disk, and then run \"harrowgate start --disks-are-current\"", r.Index)
+			return fmt.Errorf("only the new machine of replica %d answers, which has yet to take over; start the old one, or name it too", r.Index)
 		case r.Opening:
 			return fmt.Errorf("replica %d is still %s; try again when it has finished, or name it with --without", r.Index, r.Waiting)
 		}

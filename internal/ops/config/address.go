@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"net"
 	"regexp"
@@ -286,15 +287,38 @@ func (c Cluster) dialled() (all []string) {
 	return all
 }
 
-// NextEdge returns the first addresses on host that none of the cluster's nodes has.
-func (c Cluster) NextEdge(host string, basePort int) EdgeAddresses {
-	for nth, taken := 0, c.dialled(); ; nth++ {
-		next := edgeAt(host, basePort, nth)
-		if !slices.Contains(taken, next.Binary) && !slices.Contains(taken, next.HTTPS) && !slices.ContainsFunc(c.Edges, func(e EdgeAddresses) bool {
-			return machine(Host(e.Binary)) == machine(host) && edgeAt(Host(e.Binary), basePort, nth).Binary == e.Binary
-		}) {
-			return next
+// listeners returns all of an edge's, with "" for each that is off.
+func (a EdgeAddresses) listeners() []string {
+	return []string{a.Binary, a.HTTPS, a.Metrics, a.MQTTAddress(), a.KafkaAddress()}
+}
+
+// portsOn returns each port that a node on a host's machine has, or may soon have.
+func (c Cluster) portsOn(host string) (ports []string) {
+	add := func(addresses ...string) { // the first two are dialled, and so name the machine
+		if slices.ContainsFunc(addresses[:2], func(a string) bool { return machine(Host(a)) == machine(host) }) {
+			ports = append(ports, collect(addresses, portOf)...)
 		}
+	}
+	for _, r := range slices.Concat(c.Replicas, c.OtherReplicas(), c.Spares, slices.Collect(maps.Values(c.Former))) {
+		add(r.Peer, r.Link, r.Admin, cmp.Or(r.Metrics, net.JoinHostPort("", usualMetricsPort(r.Peer))))
+	}
+	for _, e := range c.Edges {
+		add(e.listeners()...)
+	}
+	return ports
+}
+
+// NextEdge returns the first addresses on host whose ports none of the cluster's nodes has. Its metrics are open to other machines if every edge's are.
+func (c Cluster) NextEdge(host string, basePort int) EdgeAddresses {
+	for nth, taken := 0, c.portsOn(host); ; nth++ {
+		next := edgeAt(host, basePort, nth)
+		if slices.ContainsFunc(next.listeners(), func(a string) bool { return a != "" && slices.Contains(taken, portOf(a)) }) {
+			continue
+		}
+		if len(c.Edges) > 0 && !slices.ContainsFunc(c.Edges, func(e EdgeAddresses) bool { return !strings.HasPrefix(e.Metrics, ":") }) {
+			next.Metrics = ":" + portOf(next.Metrics)
+		}
+		return next
 	}
 }
 

@@ -3,6 +3,7 @@ package folders
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 
@@ -43,4 +44,16 @@ func awaitPromotion(c config.Cluster, dir string) error {
 		return err
 	}
 	return errors.Join(config.MakeFolder(dir), config.WritePrivate(filepath.Join(dir, config.StandbyFile), mark))
+}
+
+// CheckNotStandby refuses the folder of a standby that has yet to be promoted. Its log, its register and
+// its clients are another cluster's, and only a promotion takes those over and replaces that cluster.
+func CheckNotStandby(c config.Cluster) error {
+	mark, promoted, err := standbyMark(c)
+	if err != nil || mark == nil || promoted {
+		return err
+	}
+	return fmt.Errorf("%s is the folder of a standby, and only \"harrowgate promote\" replaces the cluster that it follows. One replica's data is enough for that: "+
+		"start that replica, give the lost ones empty folders with \"harrowgate replace N\", start those, and promote. "+
+		"If the standby was promoted from another copy of this folder, use that copy", c.Dir)
 }

@@ -29,6 +29,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/cursor"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/directory"
 	"corvale.example/harrowgate/internal/replica/past"
 	"corvale.example/harrowgate/internal/replica/store"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -90,6 +91,7 @@ type Report struct {
 	Head   vsr.Header `json:"-"` // the successor's last entry
 
 	wills      []droppedWill
+	logged     []directory.Fact  // the directory in the survivor's log
 	inForce    []wire.Revocation // in the successor's log
 	rolledBack wire.Skips        // the numbers that the survivor's own history has skipped
 }
@@ -127,7 +129,8 @@ func Run(old config.Cluster, survivor Survivor, dir string, replace bool) (succe
 		if report, err = from.fill(c, c, nil); err != nil {
 			return err
 		}
-		return errors.Join(from.writeBlocklists(c, &report), from.writeNames(c, 0, &report), report.writeWills(c, 0))
+		logged := edges.Known(config.Cluster{Dir: c.Dir}, admin.Directory{Facts: report.logged}) // no names.bin may be left to tell of them
+		return errors.Join(tellOfParent(c, logged.BinaryAddresses()...), from.writeBlocklists(c, &report), from.writeNames(c, 0, &report), report.writeWills(c, 0))
 	}
 	last := func(c config.Cluster) error {
 		if err := OweHolds(c, Restored{Report: report}); err != nil {
@@ -179,7 +182,12 @@ func (s Survivor) FollowSeats(c *config.Cluster) (places []int) {
 
 // furnish is bequeath for a folder that has just been made. It also tells the new edges where the old ones are.
 func (s source) furnish(successor config.Cluster) error {
-	err := s.bequeath(successor)
+	return errors.Join(s.bequeath(successor), tellOfParent(successor))
+}
+
+// tellOfParent has a successor's edges visit the addresses that its folder has noted, and these.
+func tellOfParent(successor config.Cluster, addresses ...string) error {
+	err := folders.NoteParentEdges(successor, addresses)
 	for place := range successor.Edges {
 		err = errors.Join(err, folders.TellOfParent(successor, place))
 	}

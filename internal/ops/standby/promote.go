@@ -233,7 +233,8 @@ func (c *Cluster) furthest(group int) (best *Node, _ error) {
 		}
 	}
 	if answering := len(those(replicas, waiting)); answering <= len(replicas)/2 {
-		return nil, fmt.Errorf(`only %d of the %d replicas of group %d answer; see "harrowgate standby status"`, answering, len(replicas), group)
+		return nil, fmt.Errorf(`only %d of the %d replicas of group %d answer; see "harrowgate standby status". `+
+			`Most must, and one with its data is enough: give the lost ones empty folders with "harrowgate replace N", and start those`, answering, len(replicas), group)
 	} else if best == nil {
 		return nil, fmt.Errorf(`no replica of group %d has a whole copy yet; see "harrowgate standby status"`, group)
 	}

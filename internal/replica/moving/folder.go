@@ -18,7 +18,10 @@ func (f *Follower) disown(source State) error {
 	if source.Applied < f.held.Head.Commit {
 		return f.leaveLaggingSource()
 	}
-	f.Leftover, f.held.Meta.Whole = false, false
+	if !f.Leftover.disown() {
+		return errReached
+	}
+	f.Leftover, f.held.Meta.Whole = nil, false
 	if err := f.Disk.SaveMeta(f.held.Meta); err != nil {
 		return err
 	}

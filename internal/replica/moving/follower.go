@@ -68,8 +68,8 @@ type Follower struct {
 	Home   int        // the source that it prefers
 	Roams  bool       // its group has lost replicas: it only begins at Home, and keeps to the sources that work
 	Rate   int64      // bytes a second
-	// Leftover says that the disk is from the replica's earlier stay on this machine: see disown.
-	Leftover bool
+	// Leftover is set if the disk is from before the replica's move: see disown.
+	Leftover *Leftover
 	// QuietRate, if it is set, is the rate while the group takes no writes: see rateBeside.
 	QuietRate int64
 	Book      Book // of the sources
@@ -125,7 +125,7 @@ func (f *Follower) Copy(ctx context.Context, found vsr.Recovered) (vsr.Recovered
 	f.held = found
 	err := f.repeat(ctx, nil, func() (time.Duration, error) {
 		state, err := f.chooseSource(ctx)
-		if err == nil && f.Leftover {
+		if err == nil && f.Leftover != nil {
 			err = f.disown(state)
 		}
 		if err == nil {
@@ -193,7 +193,7 @@ func (f *Follower) repeat(ctx context.Context, node Node, round func() (pause ti
 		}
 		f.turnTo(nil)
 	}()
-	for {
+	for !f.Leftover.Claimed() {
 		pause, err := round()
 		if isSetback(err) {
 			f.Tell("waiting: " + err.Error())
@@ -210,6 +210,7 @@ func (f *Follower) repeat(ctx context.Context, node Node, round func() (pause ti
 			return err
 		}
 	}
+	return nil
 }
 
 // chooseSource finds a backup that serves, and keeps to the last one while it does.

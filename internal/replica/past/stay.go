@@ -1,6 +1,8 @@
 package past
 
 import (
+	"errors"
+	"os"
 	"path/filepath"
 
 	"corvale.example/harrowgate/internal/ops/config"
@@ -14,13 +16,19 @@ type stay struct {
 }
 
 // IsOfEarlierStay reports whether a data folder was last current before its replica's present stay on this host began.
-// The replica has been elsewhere since, so the data is only a copy.
-func IsOfEarlierStay(data string, since uint64) bool {
+// The replica has been elsewhere since, so the data is only a copy. settled says that it has already served in this stay.
+func IsOfEarlierStay(data string, since uint64, settled bool) bool {
 	var marked stay
-	if _, err := config.ReadSummed(filepath.Join(data, stayFile), &marked); err == nil {
+	file := filepath.Join(data, stayFile)
+	_, err := config.ReadSummed(file, &marked)
+	if err == nil {
 		return marked.Since < since
 	}
-	// Earlier versions wrote no such file. They made a marker at their first run in a data folder.
+	// Earlier versions wrote no such file. They made a marker at their first run in a data folder. Its time and that of
+	// the stay are of two clocks, so they count only if no such version has served from this data in this stay.
+	if settled && errors.Is(err, os.ErrNotExist) {
+		return false
+	}
 	return config.WrittenBefore(filepath.Join(data, birthFile), since) || config.WrittenBefore(filepath.Join(data, oldMarkerFile), since)
 }
 

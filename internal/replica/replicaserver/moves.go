@@ -29,7 +29,11 @@ func (s *server) mover(disk moving.Disk, found vsr.Recovered) *moving.Follower {
 		return nil
 	}
 	f := s.newFollower(disk, moving.Move{Since: own.Since, Address: own.Peer}, s.book, s.config.Moved.CopyRate)
-	f.Dial, f.Leftover = s.dialPeerAsFollower, s.onEarlierData()
+	if f.Dial = s.dialPeerAsFollower; s.onEarlierData() {
+		if f.Leftover = (&moving.Leftover{Head: found.Head}); found.Meta.Whole && s.config.Seat == nil {
+			s.opening.leftover.Store(f.Leftover)
+		}
+	}
 	if seat := s.config.Seat; seat != nil {
 		f.Home, f.Roams, f.QuietRate = int(seat.Source)%s.book.Len(), true, quietRebuildRate
 		f.Gained = func() { s.opening.gains.Add(1) }

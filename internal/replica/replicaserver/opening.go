@@ -10,6 +10,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/replica"
+	"corvale.example/harrowgate/internal/replica/moving"
 	"corvale.example/harrowgate/internal/replica/store"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -26,6 +27,7 @@ type opening struct {
 	spaceless      atomic.Int32           // how many writes wait for space
 	moving         atomic.Pointer[string] // what a replica that is moving here is doing
 	gains          atomic.Uint64          // see moving.Follower.Gained
+	leftover       atomic.Pointer[moving.Leftover]
 }
 
 func (o *opening) describe() string {
@@ -84,6 +86,9 @@ func (b backend) openingStatus() admin.Status {
 		Listen:   b.config.Listen, Log: admin.Log{Budget: int64(b.config.DiskBudget)},
 		Lineups: admin.Lineups{Own: int(b.lineup()), Waiting: b.opening.forking.Load()},
 	}
+	if l := b.opening.leftover.Load(); l != nil && l.Intact() {
+		s.OnCopy, s.OfEarlierStay, s.Whole, s.LastNumber = true, true, true, uint64(l.Head.Last)
+	}
 	if b.successor != nil {
 		s.Opening, s.Arriving = false, false
 		describeRetired(&s, b.successor)
@@ -102,4 +107,15 @@ func (b backend) StartWithout(ctx context.Context, runs []uint64) (err error) {
 		b.auditStart(ctx, "start_without", absentFrom(runs))
 	}
 	return operatorError(err)
+}
+
+// TakePlace implements [admin.Backend].
+func (b backend) TakePlace() error {
+	if b.revocations.list.RevokedBefore(admin.MovesOf(b.config.Credential.Name)) > b.config.Residence().Since {
+		return fmt.Errorf("%w: this move was called off, so run \"harrowgate replace\"", admin.ErrInvalid)
+	}
+	if l := b.opening.leftover.Load(); l == nil || !l.Claim() {
+		return fmt.Errorf("%w: it has no whole disk from before its move", admin.ErrInvalid)
+	}
+	return nil
 }

@@ -27,6 +27,9 @@ func (s *server) openPast() (copied bool) {
 	switch s.past.earlier = s.onEarlierData(); {
 	case s.past.earlier:
 		s.log.Warn("the data folder is from an earlier stay on this host; " + meanwhile)
+		if err := past.MarkStay(s.config.DataDir(), 0); err != nil { // so that the next run does not take it for an earlier version's own
+			s.log.Warn("the data folder cannot be marked as that of an earlier stay", "error", err)
+		}
 	case past.IsCopy(s.config.Dir, s.config.DataDir()):
 		s.log.Warn("the data folder is a copy; " + meanwhile)
 	default:
@@ -38,7 +41,9 @@ func (s *server) openPast() (copied bool) {
 
 // onEarlierData reports whether the data folder was left on this host before the replica was moved or replaced.
 func (s *server) onEarlierData() bool {
-	return past.IsOfEarlierStay(s.config.DataDir(), s.config.Stay())
+	own := s.config.Residence().Since
+	settled := s.config.Made.At == 0 && own == s.book.Residence(s.config.Index).Since
+	return past.IsOfEarlierStay(s.config.DataDir(), s.config.Stay(), settled)
 }
 
 func (s *server) markOriginal() error {

@@ -173,7 +173,7 @@ func (e *episode) confirmOldDisks() error {
 		}
 		for _, group := range e.nodes.Groups {
 			if overview := group.Status(e.ctx); overview.DoubtsDisks() != "" {
-				_ = group.ConfirmDisks(e.ctx, overview) // it is repeated
+				_ = group.ConfirmDisks(e.ctx, &overview) // it is repeated
 				doubted = time.Now()
 			} else if overview.Primary == nil {
 				doubted = time.Now()

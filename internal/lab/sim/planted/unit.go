@@ -2,7 +2,7 @@ package main
 
 // unitBugs gives the test for each bug that the simulator is not relied on to catch.
 var unitBugs = map[bug][]string{
-	{"move: data from an earlier stay keeps its uncommitted end", "internal/replica/moving/follower.go", "if err == nil && f.Leftover {", "if false {"}: unitTest(
+	{"move: data from an earlier stay keeps its uncommitted end", "internal/replica/moving/follower.go", "if err == nil && f.Leftover != nil {", "if false {"}: unitTest(
 		"lab/sim", "TestMovesBackOntoOldData"),
 	{"move: a copy trims nothing until it is level", "internal/replica/moving/room.go", "keep > f.trimmed {", "false {"}: unitTest(
 		"lab/sim", "TestAMoveInABusyGroup"),
