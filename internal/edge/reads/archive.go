@@ -15,6 +15,36 @@ type archiveReading struct {
 	uncut    bool       // the log has skipped the end of its stripe
 	unable   replicaSet // that could not fetch them
 	damaged  replicaSet // that found them missing or damaged
+	waiting  bool       // it is in unfetchedScans.queue
+}
+
+// unfetchedScans are those of the clients for which a replica has waited for the store. Each holds its room for long, so they share unfetchedRoom, in turn.
+type unfetchedScans struct {
+	held  int // of Core.held
+	queue []*reader
+	turn  *reader // that has just left the queue
+}
+
+const unfetchedRoom = wire.MaxFetchRoom / 3
+
+// admits reports whether such a client's reader may scan now, and otherwise queues it.
+func (u *unfetchedScans) admits(r *reader) bool {
+	if r == u.turn || r.admitted || len(u.queue) == 0 && u.held < unfetchedRoom {
+		return true
+	}
+	if !r.waiting {
+		r.waiting, u.queue = true, append(u.queue, r)
+	}
+	return false
+}
+
+// admitUnfetched lets those readers go on while they have room. Once they wait for the edge's whole room too, it leaves the rest for the next answer.
+func (c *Core) admitUnfetched() {
+	for u := &c.scans.unfetched; len(u.queue) > 0 && u.held < unfetchedRoom && (u.held == 0 || len(c.queued) == 0); u.turn = nil {
+		u.turn, u.queue[0], u.queue = u.queue[0], nil, u.queue[1:]
+		u.turn.waiting = false
+		c.step(u.turn)
+	}
 }
 
 // A sighting is where and when any reader was last told that its records are in the archive.
@@ -59,6 +89,7 @@ func (s replicaSet) has(index int) bool { return s>>index&1 != 0 }
 func (c *Core) lackedInArchive(r *reader, p *piece) {
 	c.dropPieces(r)
 	if r.archived, r.replica = true, p.replica; len(p.answer.Data) == 0 {
+		r.client.unfetched = true
 		return // the replica has waited for the store already, and goes on fetching
 	}
 	if p.answer.Result == wire.Damaged && !r.doubted { // the replica may have yet to learn that those records are released

@@ -158,6 +158,8 @@ type Client struct {
 	// doubted says that it may start at a new position, or was refused as truncated, and that no
 	// replica has served it since. Only one can say what it skips: the feed does not know.
 	doubted bool
+	// unfetched says that a replica has waited for the archive's store on its behalf, and none has served it since.
+	unfetched bool
 
 	// Its records come from a source that has reached least, the commit number of barrier passed.
 	passed uint64

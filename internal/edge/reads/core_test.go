@@ -36,6 +36,7 @@ type world struct {
 	refusesLinks  bool
 	spared        Link // it outlasts refusesLinks, and answers once a second, as a quiet feed does
 	holdScans     bool
+	hungPrefix    string // its records are in a store that hangs, so its scans are answered wire.Unfetched, each half second
 	lagging       int    // a backup that says it has applied nothing, unless 0
 	mute          int    // a backup that announces itself and answers no read, unless 0
 	scans         [3]int // asked of each replica
@@ -97,10 +98,18 @@ func (w *world) Send(id Link, frames []byte) {
 	}
 }
 
+func (w *world) hangs(l *link, f *wire.Fetch) bool {
+	return !l.Feed && w.hungPrefix != "" && string(f.Prefix) == w.hungPrefix
+}
+
 func (w *world) answer(l *link, f *wire.Fetch) wire.Frame {
 	m, frame := wire.Delivery{ID: f.ID, Result: wire.OK, Through: f.After, Head: w.head(), View: w.view}, make([]byte, wire.DeliveryHeadSize)
 	if f.View != 0 && f.View != w.view {
 		m.Result, m.Foreign = wire.Invalid, true
+		return m.Seal(frame)
+	}
+	if w.hangs(l, f) {
+		m.Result = wire.Unfetched
 		return m.Seal(frame)
 	}
 	if !l.Feed && w.refusal != nil {
@@ -159,7 +168,9 @@ func (w *world) pass(d time.Duration) {
 			} else if asked := l.asked; (l.Feed || !w.holdScans) && w.cluster.Replicas[l.Replica].Serves && (w.mute == 0 || l.Replica != w.mute) {
 				l.asked = nil
 				for i := range asked {
-					if err := w.core.Frame(w.now, l.Link, w.answer(l, &asked[i])); err != nil {
+					if w.hangs(l, &asked[i]) && w.now%(time.Second/2) != 0 {
+						l.asked = append(l.asked, asked[i])
+					} else if err := w.core.Frame(w.now, l.Link, w.answer(l, &asked[i])); err != nil {
 						w.t.Fatal(err)
 					}
 				}

@@ -26,12 +26,13 @@ const (
 // scans are the reads under way at replicas. All those at one replica share a
 // link, and the replica serves those that lie close together in one pass.
 type scans struct {
-	links    []Link          // by replica; zero until it is needed
-	load     []int           // by replica: pieces asked for
-	heard    []time.Duration // by replica: when it last answered, or began to owe an answer
-	asked    map[uint64]*piece
-	speeds   speeds
-	sighting sighting
+	links     []Link          // by replica; zero until it is needed
+	load      []int           // by replica: pieces asked for
+	heard     []time.Duration // by replica: when it last answered, or began to owe an answer
+	asked     map[uint64]*piece
+	speeds    speeds
+	unfetched unfetchedScans
+	sighting  sighting
 }
 
 // scanning is a reader's part in that.
@@ -51,7 +52,8 @@ type piece struct {
 	after, until wire.Commit
 	view         wire.ViewID // of after; 0 if that lies ahead of the reader, or is not known
 	replica      int
-	bytes        int // counted in Core.held
+	bytes        int  // counted in Core.held
+	unfetched    bool // and in scans.unfetched
 
 	answered bool
 	answer   wire.Delivery
@@ -83,7 +85,9 @@ func (c *Core) scan(r *reader, wait bool) {
 	if r.doubted {
 		m.AtLeast = max(m.AtLeast, c.proof.commit)
 	}
-	if len(c.queued) > 0 && !r.admitted || c.held+int(m.Room) > wire.MaxFetchRoom {
+	if r.client.unfetched && !c.scans.unfetched.admits(r) {
+		return
+	} else if len(c.queued) > 0 && !r.admitted || c.held+int(m.Room) > wire.MaxFetchRoom {
 		c.enqueue(r)
 	} else if p := c.askPiece(r, &m, r.replica); p != nil {
 		r.pieces, r.replica = append(r.pieces, p), p.replica
@@ -135,6 +139,9 @@ func (c *Core) askPiece(r *reader, m *wire.Fetch, preferred int) *piece {
 	m.Early = r.View == 0 && m.Accepted != 0
 	p := &piece{reader: r, after: m.After, until: m.Until, view: m.View, replica: index, bytes: int(m.Room)}
 	s.asked[m.ID] = p
+	if p.unfetched = r.client.unfetched; p.unfetched {
+		s.unfetched.held += p.bytes
+	}
 	c.held += p.bytes
 	c.stats.Scans++
 	c.frames = m.Append(c.frames[:0])
@@ -150,7 +157,10 @@ func (c *Core) scanned(p *piece, m *wire.Delivery, frame []byte) {
 		c.scans.speeds.note(c.now, p.replica, c.now-c.scans.heard[p.replica])
 	}
 	c.scans.heard[p.replica] = c.now
-	c.held -= p.bytes
+	if c.held -= p.bytes; p.unfetched {
+		c.scans.unfetched.held -= p.bytes
+		defer c.admitUnfetched()
+	}
 	if p.reader != nil {
 		p.answered, p.answer, p.frame, p.bytes = true, *m, frame, cap(frame)
 		c.held += p.bytes
@@ -201,6 +211,7 @@ func (c *Core) takePiece(r *reader) {
 		return
 	}
 	r.follow(m)
+	r.client.unfetched = false
 	if r.archiveReading = (archiveReading{archived: m.Archived}); m.Archived {
 		c.scans.sighting = sighting{m.Through, c.now}
 	}
