@@ -19,14 +19,12 @@ func TestTheReplayThatASinkAdvisesHasAnEnd(t *testing.T) {
 	o.command(argv("topics t/lost --delete --discard"))
 	o.publish(meter, "t/kept", "third")
 	_, advice := o.tryCommand(o.sink("t/")...)
-	_, until, ends := strings.Cut(fmt.Sprint(advice), " --until ")
-	if !ends {
-		t.Fatal(advice)
-	}
-	o.awaitBackup(to) // by when that time has passed
+	_, flags, _ := strings.Cut(fmt.Sprint(advice), " --from BACKUP --json ")
+	o.awaitBackup(to)
 	o.publish(meter, "t/kept", "fourth")
 	o.awaitBackup(to)
-	if replayed := o.command([]string{"consume", "t/", "--from", to, "--until", strings.Fields(until)[0]}); replayed != "first\nsecond\nthird\n" {
-		t.Errorf("the replay has %q", replayed)
+	if replayed := o.command(append([]string{"consume", "t/", "--from", to}, strings.Fields(flags)...)); replayed != "second\n" {
+		t.Errorf("with %s the replay has %q", flags, replayed)
 	}
+	o.commandFails([]string{"consume", "t/", "--from", to, "--commits", "0:5"}, "GROUP:FIRST-LAST")
 }

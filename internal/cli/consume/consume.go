@@ -98,6 +98,7 @@ On a cluster of several groups each gateway's records keep their order, and
 	flags.StringVar(&f.since, "since", "", "start at a time (2027-01-06T14:30:00Z), a date in UTC, or so long ago (90m)")
 	flags.StringVar(&f.until, "until", "", "with --since, stop before this time, given likewise")
 	f.archive = cli.AddArchiveFlags(cmd, "read the backup at this ")
+	flags.StringArrayVar(&f.span.commits, "commits", nil, "with --from, print only these commit numbers, as `GROUP:FIRST-LAST`; may be repeated")
 	flags.DurationVar(&f.cfg.KeepAlive, "keep-alive", 0, "the longest that an idle reader goes without asking (default 2s; a gateway waits to be woken)")
 	flags.StringVar(&f.wake, "wake", "tcp", "how edges wake an idle gateway: tcp, or udp on a network without NAT")
 	flags.Uint64Var(&f.limit, "limit", 0, "stop after this many records")
@@ -125,7 +126,9 @@ func (f *follower) run(cmd *cobra.Command, args []string) error {
 		return fmt.Errorf("--wake is tcp or udp, not %q", f.wake)
 	}
 	f.span.ofBackup = cmd.Flags().Changed("from") || cmd.Flags().Changed("key")
-	if err := f.chooseStart(); err != nil {
+	if len(f.span.commits) > 0 && !f.span.ofBackup {
+		return errors.New("--commits needs --from")
+	} else if err := f.chooseStart(); err != nil {
 		return err
 	}
 	if f.span.ofBackup {

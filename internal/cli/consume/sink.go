@@ -56,7 +56,7 @@ several workers divide the gateways among them.`,
 			case errors.Is(err, postgres.ErrUnrelated):
 				return fmt.Errorf("%w. If this is the right cluster, run this again with --other-cluster, which stores no record twice", err)
 			case hasMissed:
-				return fmt.Errorf("%w. First raise any limit that is dropping them. A backup may have the missing records: %s", adviseSkipping(err), replayCommand(cfg.Consumer.Prefix, missed.Since, missed.Until))
+				return fmt.Errorf("%w. First raise any limit that is dropping them. A backup may have the missing records: %s", adviseSkipping(err), replayCommand(cfg.Consumer.Prefix, missed))
 			case err != nil && (!cfg.Follow || cmd.Context().Err() == nil):
 				return err
 			}
@@ -72,14 +72,17 @@ several workers divide the gateways among them.`,
 	return cmd
 }
 
-// replayCommand returns the command that prints a prefix's records from a backup, between two times. A zero time is left out.
-func replayCommand(prefix string, since, until time.Time) string {
+// replayCommand returns the command that prints from a backup what a sink has missed.
+func replayCommand(prefix string, missed *postgres.MissedError) string {
 	command := fmt.Sprintf("harrowgate consume %q --from BACKUP --json", prefix)
-	if !since.IsZero() {
-		command += " --since " + since.UTC().Format(time.RFC3339Nano)
+	if !missed.Since.IsZero() {
+		command += " --since " + missed.Since.UTC().Format(time.RFC3339Nano)
 	}
-	if !until.IsZero() {
-		command += " --until " + until.UTC().Format(time.RFC3339Nano)
+	if !missed.Until.IsZero() {
+		command += " --until " + missed.Until.UTC().Format(time.RFC3339Nano)
+	}
+	for _, gap := range missed.Gaps {
+		command += fmt.Sprintf(" --commits "+commitsFormat, gap.Group, gap.After+1, gap.Through)
 	}
 	return command
 }

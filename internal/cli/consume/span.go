@@ -24,7 +24,8 @@ type span struct {
 	since, until time.Time
 	fell         []wire.Commit // see question.Settled
 	passed       [wire.MaxGroups]bool
-	ofBackup     bool // so it may begin where the backup does
+	commits      []string // as given, for a backup
+	ofBackup     bool     // so it may begin where the backup does
 }
 
 var errSpanUntimed = errors.New("the records that release 0.1.0 stored have no times, and some may be of that time. " +

@@ -15,7 +15,6 @@ type feed struct {
 	tell     func(string)
 	silences consuming.Silences
 	losses   consuming.Losses
-	gaps     gapEnds
 	pace     *pace
 	rest     client.Batch // of one that was too large
 	err      error
@@ -50,9 +49,6 @@ func (f *feed) read(ctx context.Context, patience time.Duration) (client.Batch, 
 	f.silences.Hear(batch.ServedBy)
 	if notice := f.losses.Notice(&batch, time.Now()); notice != "" {
 		f.tell(notice)
-	}
-	if end := f.gaps.after(&batch); !end.IsZero() {
-		f.tell("the records that were skipped are all from before " + end.UTC().Format(time.RFC3339Nano))
 	}
 	if batch.Hint != "" {
 		f.tell("no records: " + batch.Hint)

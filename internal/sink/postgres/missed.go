@@ -2,6 +2,8 @@ package postgres
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -17,6 +19,14 @@ type MissedError struct {
 	Since time.Time
 	// Until is after every record that is gone so far. It is zero if no later record shows such a time.
 	Until time.Time
+	// Gaps has one for each group that has lost records. It is nil if those could not be found.
+	Gaps []Gap
+}
+
+// A Gap is the commit numbers of one group, after one and through another, among which the lost records lie.
+type Gap struct {
+	Group          int
+	After, Through uint64
 }
 
 func (e *MissedError) Error() string { return e.Err.Error() }
@@ -44,58 +54,54 @@ func (s *sink) copiedThrough(ctx context.Context, conn *pgx.Conn) (earliest time
 	return earliest
 }
 
-// gapEnds follows a reader's batches, to find the time of the first record after each loss.
-type gapEnds struct {
-	open map[int]bool // the groups that have had no record since a loss
-}
-
-// after returns a time after all the records that a group has skipped, if the batch is the first to show one.
-func (g *gapEnds) after(batch *client.Batch) (end time.Time) {
-	if g.open == nil {
-		g.open = map[int]bool{}
-	}
-	if batch.Released {
-		g.open[batch.ServedBy] = true
-	}
-	if n := len(batch.Records); n > 0 && g.open[batch.ServedBy] {
-		delete(g.open, batch.ServedBy)
-		first := batch.Records[0]
-		if batch.Released { // the loss may lie among its records
-			first = batch.Records[n-1]
-		}
-		if !first.Time.IsZero() {
-			end = first.Time.Add(time.Millisecond)
-		}
-	}
-	return end
-}
-
-// missedUntil reads on from the saved cursor for a while, and returns the end of the last loss that it meets.
-func (s *sink) missedUntil(ctx context.Context) (until time.Time) {
+// missed describes the loss. It reads on from the saved cursor for a while, to find where that ends.
+func (s *sink) missed(ctx context.Context, conn *pgx.Conn, truncated error) *MissedError {
+	e := &MissedError{Err: truncated, Since: s.copiedThrough(ctx, conn)}
 	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
 	defer cancel()
-	var gaps gapEnds
+	saved, _ := cursor.Parse(string(s.progress.saved))
+	through, next := map[int]uint64{}, map[int]time.Time{} // by group; the time is that of the first record after its gap
+	heard, groups := map[int]bool{}, 1
 	s.peek(ctx, s.progress.saved, func(batch *client.Batch) bool {
-		end := gaps.after(batch)
-		if batch.Released && len(batch.Records) > 1 { // the loss usually lies before them all
-			first := &batch.Records[0]
-			s.peek(ctx, batch.CursorAt(first), func(rest *client.Batch) bool {
-				passed := rest.ServedBy == batch.ServedBy && (rest.Released || rest.Through >= batch.Through)
-				if passed && !rest.Released && !first.Time.IsZero() {
-					end = first.Time.Add(time.Millisecond)
-				}
-				return !passed
-			})
+		group := batch.ServedBy
+		if heard[group], groups = true, batch.Groups; batch.Released {
+			through[group], next[group] = s.lossEnd(ctx, batch), time.Time{}
 		}
-		if end.After(until) {
-			until = end
+		end, lost := through[group]
+		if at := slices.IndexFunc(batch.Records, func(r client.Record) bool { return r.Commit > end }); lost && at >= 0 && next[group].IsZero() {
+			through[group], next[group] = batch.Records[at].Commit-1, batch.Records[at].Time
 		}
 		return true
 	})
-	if len(gaps.open) > 0 {
-		return time.Time{}
+	if len(heard) < groups { // another may have lost more
+		return e
 	}
-	return until
+	for _, group := range slices.Sorted(maps.Keys(through)) {
+		gap := Gap{Group: group, Through: through[group]}
+		if group < len(saved.Groups) {
+			gap.After = uint64(saved.Groups[group].After)
+		}
+		e.Gaps = append(e.Gaps, gap)
+	}
+	if ends := slices.SortedFunc(maps.Values(next), time.Time.Compare); len(ends) > 0 && !ends[0].IsZero() {
+		e.Until = ends[len(ends)-1].Add(time.Millisecond)
+	}
+	return e
+}
+
+// lossEnd returns a commit number through which a batch may have skipped records. Those usually lie before all of its own.
+func (s *sink) lossEnd(ctx context.Context, batch *client.Batch) uint64 {
+	end := batch.Through
+	if len(batch.Records) > 0 {
+		s.peek(ctx, batch.CursorAt(&batch.Records[0]), func(rest *client.Batch) bool {
+			passed := rest.ServedBy == batch.ServedBy && (rest.Released || rest.Through >= batch.Through)
+			if passed && !rest.Released {
+				end = batch.Records[0].Commit - 1
+			}
+			return !passed
+		})
+	}
+	return end
 }
 
 // peek gives the batches after a cursor, without moving the position, until it has caught up or take wants no more.

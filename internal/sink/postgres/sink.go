@@ -118,7 +118,7 @@ func (s *sink) connectAndCopy(ctx context.Context) (outage bool, err error) {
 		err = s.copyThroughRestores(ctx, conn)
 	}
 	if errors.Is(err, client.ErrTruncated) {
-		return false, &MissedError{err, s.copiedThrough(ctx, conn), s.missedUntil(ctx)}
+		return false, s.missed(ctx, conn, err)
 	}
 	if s.pace.patience > patience {
 		s.failing = time.Time{} // the transaction may only need more time, and the next connection shows whether the database answers
