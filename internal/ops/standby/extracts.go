@@ -152,10 +152,12 @@ func (x *extracts) remove(group int) error {
 
 // drop deletes those of the chosen groups. With last, none is made again.
 func (x *extracts) drop(chosen func(group int) bool, last bool) (err error) {
-	if cancel := x.cancel.Load(); cancel != nil {
-		(*cancel)()
+	for !x.mu.TryLock() { // an update may be waiting for a silent store, and so may the next
+		if cancel := x.cancel.Load(); cancel != nil {
+			(*cancel)()
+		}
+		time.Sleep(pollPeriod / 100)
 	}
-	x.mu.Lock()
 	defer x.mu.Unlock()
 	if last {
 		x.resume = time.Now().Add(roomPause)

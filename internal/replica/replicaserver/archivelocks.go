@@ -160,7 +160,7 @@ func (s *server) relock(ctx context.Context, list archived.List, known, wanted v
 			return 0
 		}
 	}
-	if len(locked) > 0 && isProved(list, &locked[0]) {
+	if len(locked) > 0 && archived.Search(list.Proved(), locked[0].Last) < len(list.Proved()) {
 		return locked[0].Lock
 	}
 	return 0
@@ -188,16 +188,16 @@ func (s *server) archivedVolume(op vsr.Op) (v archived.Volume, found bool) {
 
 // lockTrouble says that this replica cannot unlock some proved volume, though an edge is connected.
 func (s *server) lockTrouble(list archived.List) error {
-	var known, wanted volume.Locks
-	if s.enter(func() { known, wanted = s.archiveLocks.known, s.archiveLocks.given() }); len(wanted) == 0 {
-		return nil
-	}
-	if _, locked := list.Relocked(known, wanted); len(locked) > 0 && isProved(list, &locked[0]) {
-		return fmt.Errorf("in the archive %s, of %s: %w", locked[0].Store, locked[0].Head.Name, volume.ErrLocked)
+	var known volume.Locks
+	var linked bool
+	s.enter(func() { known, linked = s.archiveLocks.known, len(s.archiveLocks.byLink) > 0 })
+	lacked := slices.DeleteFunc(list.Locks(), func(id volume.LockID) bool {
+		return !linked || slices.ContainsFunc(known, func(lock volume.Lock) bool { return lock.ID() == id })
+	})
+	for _, v := range list.Proved() {
+		if slices.Contains(lacked, v.Lock) {
+			return fmt.Errorf("in the archive %s, of %s: %w", v.Store, v.Head.Name, volume.ErrLocked)
+		}
 	}
 	return nil
-}
-
-func isProved(list archived.List, v *archived.Volume) bool {
-	return archived.Search(list.Proved(), v.Last) < len(list.Proved())
 }
