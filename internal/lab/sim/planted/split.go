@@ -14,7 +14,7 @@ var splitBugs = []bug{
 	{"split: an idle connection stays with the parent", splitEdge, "int(conn.splits) == len(c.children)", "true"},
 	{"split: a group drops its own gateways' state", "internal/replica/broker/prune.go", "return !s.KeepsKey(key) ||", "return true ||"},
 	{"split: groups do not pass the map on", "internal/replica/carrier.go", "ok && known.Version() > m.Splits", "false"},
-	{"split: a salvage over a hole waits for the child", "internal/ops/salvage/transplant.go", "crosses && lineups.Branched()", "false"},
+	{"split: a salvage over a hole waits for the child", "internal/ops/salvage/transplant.go", "(crosses || seam.patch != nil) && lineups.Branched()", "false"},
 	{"split: a child's first entry is taken for its parent's", "internal/ops/salvage/transplant.go", "seam.Group, last+1)", "seam.Group, last)"},
 }
 

@@ -61,7 +61,7 @@ var unitBugs = map[bug][]string{
 		"replica/coldlog", "TestAnErrorPassesOnly"),
 	{"archive: the error at a lost table passes its whole volume", coldLog, "through = table.Through", "through = max(through, table.Through)"}: unitTest(
 		"replica/coldlog", "TestAnErrorPassesOnly"),
-	{"archive: damage outlasts a relisting in the same store", "internal/replica/coldlog/cache.go", "volumes[at] != *j.volume", "volumes[at].Store != j.store"}: unitTest(
+	{"archive: damage outlasts a relisting in the same store", "internal/replica/coldlog/cache.go", " || volumes[at].Span != j.volume.Span || volumes[at].Head.Name != j.volume.Head.Name", ""}: unitTest(
 		"replica/coldlog", "TestDamageIsForgotten"),
 	{"archive: a salvaged parent's volumes stand for its child's", "internal/backup/catalog/claims.go", " && first.History == second.History", ""}: unitTest(
 		"backup/catalog", "TestAVolumeOfASalvagedParent"),
