@@ -27,7 +27,10 @@ func TestAHoledDiskIsSalvagedThoughOlderRecordsAreInTheArchive(t *testing.T) {
 	a.awaitBackup(a.to, "--key", key)
 	a.must(a.endBackup(syscall.SIGTERM))
 	survivor, backedUp := a.Replicas[2], len(a.readings)
-	a.write(6)
+	a.write(5)
+	a.command(argv("consume alarms/0/ --name alarms --timeout 50s"))
+	a.publish(a.gateways[0], "alarms/0/", "the only alarm")
+	a.write(1)
 	for holed := a.status(survivor).Op + 2; a.status(survivor).Checkpoint < holed; {
 		a.write(1)
 	}
@@ -35,14 +38,18 @@ func TestAHoledDiskIsSalvagedThoughOlderRecordsAreInTheArchive(t *testing.T) {
 	commits := a.commitsOfReadings()
 	a.agree()
 	localFloor := wire.Commit(a.status(survivor).Archive.LocalFloor)
+	list, _, err := a.Admin.Volumes(a.ctx())
+	a.must(err)
+	offered := list.All()[len(list.All())-1].Commit
 	a.must(a.EachReplica((*local.Replica).Kill), a.Edges[0].Kill())
 
-	// The readings around the local floor are in the archive's volumes too. The last hole has writes that no backup has.
+	// The readings around the local floor are in the archive's volumes too, unless that floor has just caught up with them. The last hole has writes that no backup has.
 	around := slices.IndexFunc(commits, func(c wire.Commit) bool { return c > localFloor })
-	for _, reading := range a.readings[around-2 : around+4] {
-		a.spoil(survivor, reading+" ")
+	for i := around - 2; i < around+4 && commits[i] <= offered; i++ {
+		a.spoil(survivor, a.readings[i]+" ")
 	}
 	a.spoil(survivor, a.readings[backedUp+4]+" ")
+	a.spoil(survivor, "the only alarm")
 	far, out, away := a.elsewhere(), filepath.Join(t.TempDir(), "next"), filepath.Join(t.TempDir(), "away")
 	line := []string{"salvage", "2", "--data", survivor.Data, "--out", out, "--timeout", "1s"}
 	a.must(os.Rename(a.to, away))
@@ -62,6 +69,7 @@ func TestAHoledDiskIsSalvagedThoughOlderRecordsAreInTheArchive(t *testing.T) {
 	a.ready()
 	a.finishRestore()
 	a.expectReadingsOf("meters/", left)
+	a.commandFails(argv("consume alarms/0/ --name alarms --timeout 50s"), "--skip-released")
 	a.background("backup", "--follow", "--keep", "1s", "--to", a.to)
 	a.eventually("the archive is on", func() error { _, err := a.tryCommand("retention", "--archive", a.to); return err })
 	a.write(400)

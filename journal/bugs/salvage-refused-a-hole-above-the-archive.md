@@ -4,6 +4,7 @@
 - **How it showed:** With older records in the archive, one bad sector before the survivor's checkpoint made `salvage` refuse. If that was the last disk, the writes since the backup were lost.
 - **Cause:** A salvage got past a hole by copying all older unread records to the end of the log, and an archive may have terabytes.
 - **Fix:** It keeps the archive and the floor. It fills the hole from the archive's volumes where they have the entries, and with empty entries elsewhere, and gives the later entries new checksums. The lost records become a hole, as after `archive give-up`.
+- **A flaw in the first fix:** The simulator showed that a reader of a topic that was new in the lost span passed it untold. The ledger lists topics only as far as the local floor, so only there is it asked whether a prefix had a record in a hole.
 - **Not chosen:** Storing the entries below the hole as a volume needs a store that takes writes, in the middle of a disaster. Raising the local floor past the hole would lose those entries.
 - **Cost:** A successor that has lost records begins in format 8. Its readers are told of the span, and not of their own topics' losses. Damage among the disk's oldest entries needs the store, since other backups find archived entries by their checksums.
 - **Test:** `TestAHoledDiskIsSalvagedThoughOlderRecordsAreInTheArchive`, and `checkSpans` in the simulator.

@@ -51,6 +51,11 @@ func (hs Holes) reachBetween(after, by wire.Commit) wire.Commit {
 	return 0
 }
 
+// lists reports whether the ledger knows every topic that has a record through a commit number. A salvage leaves holes above that.
+func (v *View) lists(through wire.Commit) bool {
+	return through <= v.Floor || v.Local > 0 && through <= v.Local+1
+}
+
 // meetHoles takes a query over the holes at its start, or refuses it there, and ends it at the next.
 func (q *Query) meetHoles(v *View) {
 	a := &q.Answer
@@ -64,7 +69,7 @@ func (q *Query) meetHoles(v *View) {
 		case a.Through < h.After:
 			q.end = min(q.end, h.After)
 			return
-		case v.Ledger.Quiet(q.Prefix, a.Through) >= end, h.Time != 0 && h.Time < q.Since && len(v.Falls) == 0:
+		case v.lists(end) && v.Ledger.Quiet(q.Prefix, a.Through) >= end, h.Time != 0 && h.Time < q.Since && len(v.Falls) == 0:
 			a.Through = end
 		case h.Moment > a.Accepted:
 			q.truncate(MayLack)
