@@ -89,7 +89,7 @@ func (d *cDevice) next(p *cmeter.Process) cmeter.Report {
 		}
 	case <-time.After(localtest.Patience):
 	}
-	d.t.Fatalf("the meter reports nothing:\n%s\n%s", p.Log(), d.describe())
+	d.t.Fatalf("the meter %s reports nothing:\n%s\n%s", d.name, p.Log(), d.describe())
 	return cmeter.Report{}
 }
 
@@ -595,4 +595,13 @@ func TestTheCMetersMonthFitsFiveMegabytes(t *testing.T) {
 			t.Logf("%s", out)
 		})
 	}
+}
+
+// A file that is cut short stands for a bad block, or for a hole on a full tmpfs. Mapped into memory, each ends the program with SIGBUS.
+func TestTheCMeterOutlivesBlocksOfItsStateThatCannotBeRead(t *testing.T) {
+	d := startCalm(t, local.Options{Replicas: 3, Edges: 1}).cDevice(cmeter.BuildSanitized(t, cmeter.OpenSSL), "m")
+	p, large := d.boot(), strings.Repeat("x", 200_000)
+	d.store(p, large)
+	d.must(os.Truncate(d.file("state"), 64))
+	d.store(p, large)
 }

@@ -24,6 +24,8 @@ type Relay struct {
 	Address string
 	// BlockTCP has it close new connections at once.
 	BlockTCP atomic.Bool
+	// BytesPerSecond, unless it is 0, slows what the edge sends on each new connection.
+	BytesPerSecond atomic.Int64
 
 	edge        string
 	forgetAfter time.Duration
@@ -121,7 +123,21 @@ func (r *Relay) relayConnections(listener net.Listener) {
 				return
 			}
 			go func() { _, _ = io.Copy(edge, meter); _ = edge.Close() }()
-			_, _ = io.Copy(meter, edge)
+			if rate := r.BytesPerSecond.Load(); rate > 0 {
+				copySlowly(meter, edge, rate)
+			} else {
+				_, _ = io.Copy(meter, edge)
+			}
 		}()
+	}
+}
+
+func copySlowly(to, from net.Conn, bytesPerSecond int64) {
+	for packet := make([]byte, 1200); ; {
+		n, err := from.Read(packet)
+		time.Sleep(time.Duration(n) * time.Second / time.Duration(bytesPerSecond))
+		if _, failure := to.Write(packet[:n]); err != nil || failure != nil {
+			return
+		}
 	}
 }

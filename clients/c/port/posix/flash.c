@@ -11,7 +11,6 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <string.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -19,21 +18,37 @@ enum {
     BOOT_AT = 32,
     HEADER = 64,
     SECTORS = 2,
-    BLOCK = 4096
+    BLOCK = HG_POSIX_BLOCK
 };
 
 static const uint8_t magic[HEADER] = "Harrowgate device state 1\n";
 
 static bool write_at(hg_posix *p, size_t offset, const uint8_t *data, size_t size) {
+    p->block_size = 0;
     ssize_t written = pwrite(p->state_fd, data, size, (off_t)offset);
     return written == (ssize_t)size ||
            hg_posix_fail(p, "saving the state", strerror(written < 0 ? errno : ENOSPC));
 }
 
+/* Makes p->block the one that has a byte of the file. The library reads a few bytes at a time. */
+static bool read_block(hg_posix *p, size_t offset) {
+    if (offset - p->block_at < p->block_size) {
+        return true;
+    }
+    p->block_at = offset - offset % BLOCK;
+    ssize_t got = pread(p->state_fd, p->block, BLOCK, (off_t)p->block_at);
+    p->block_size = got < 0 ? 0 : (size_t)got;
+    return offset - p->block_at < p->block_size ||
+           hg_posix_fail(p, "reading the state", got < 0 ? strerror(errno) : "the file has been cut short");
+}
+
 static bool flash_read(void *context, uint32_t address, uint8_t *out, size_t size) {
-    const hg_posix *p = context;
-    for (size_t i = 0; i < size; i++) {
-        out[i] = (uint8_t)~p->state[HEADER + address + i];
+    hg_posix *p = context;
+    for (size_t i = 0, at = HEADER + (size_t)address; i < size; i++, at++) {
+        if (!read_block(p, at)) {
+            return false;
+        }
+        out[i] = (uint8_t)~p->block[at - p->block_at];
     }
     return true;
 }
@@ -63,9 +78,10 @@ static bool flash_erase(void *context, uint32_t sector) {
     static const uint8_t zeros[BLOCK];
     hg_posix *p = context;
     size_t start = HEADER + (size_t)sector * p->platform.sector_size, end = start + p->platform.sector_size;
-    for (size_t at = start; at < end; at += BLOCK) {
-        size_t size = end - at < BLOCK ? end - at : BLOCK;
-        if (memcmp(p->state + at, zeros, size) != 0 && !write_at(p, at, zeros, size)) {
+    for (size_t at = start, size = 0; at < end; at += size) {
+        size = end - at < BLOCK - at % BLOCK ? end - at : BLOCK - at % BLOCK;
+        bool erased = read_block(p, at + size - 1) && memcmp(p->block + at % BLOCK, zeros, size) == 0;
+        if (!erased && !write_at(p, at, zeros, size)) {
             return false;
         }
     }
@@ -97,14 +113,10 @@ static bool read_boot(hg_posix *p) {
     return size == sizeof p->boot;
 }
 
-static bool is_of_this_boot(const hg_posix *p) {
-    return memcmp(p->state + BOOT_AT, p->boot, sizeof p->boot) == 0;
-}
-
 /* If this write is lost or torn, the next run only does without its clock. */
 void hg_posix_note_boot(hg_posix *p) {
-    if (p->has_saved && !is_of_this_boot(p)) {
-        (void)write_at(p, BOOT_AT, p->boot, sizeof p->boot);
+    if (p->has_saved && !p->of_this_boot) {
+        p->of_this_boot = write_at(p, BOOT_AT, p->boot, sizeof p->boot);
     }
 }
 
@@ -127,17 +139,17 @@ bool hg_posix_open_flash(hg_posix *p, const char *path, uint32_t sector_size) {
             return hg_posix_fail(p, path, strerror(errno));
         }
     }
-    void *mapped = mmap(NULL, size, PROT_READ, MAP_SHARED, p->state_fd, 0);
-    if (mapped != MAP_FAILED) {
-        p->state = mapped;
-        p->state_size = size;
+    if (size > HEADER && !read_block(p, HEADER)) {
+        return false;
     }
-    if (mapped == MAP_FAILED || size <= HEADER || size > INT32_MAX ||
-        (size - HEADER) % (SECTORS * (size_t)HEADER) != 0 || memcmp(p->state, magic, BOOT_AT) != 0) {
+    if (size <= HEADER || size > INT32_MAX || (size - HEADER) % (SECTORS * (size_t)HEADER) != 0 ||
+        memcmp(p->block, magic, BOOT_AT) != 0) {
         return hg_posix_fail(p, path, "it is not a state file");
     }
     p->platform.sector_size = (uint32_t)((size - HEADER) / SECTORS);
-    p->platform.clock_kept = read_boot(p) && is_of_this_boot(p);
+    bool has_boot = read_boot(p);
+    p->of_this_boot = memcmp(p->block + BOOT_AT, p->boot, sizeof p->boot) == 0;
+    p->platform.clock_kept = has_boot && p->of_this_boot;
     p->platform.sector_count = SECTORS;
     p->platform.flash_read = flash_read;
     p->platform.flash_program = flash_program;
@@ -147,11 +159,8 @@ bool hg_posix_open_flash(hg_posix *p, const char *path, uint32_t sector_size) {
 }
 
 void hg_posix_close_flash(hg_posix *p) {
-    if (p->state != NULL) {
-        hg_posix_note_boot(p);
-        munmap((void *)p->state, p->state_size);
-    }
     if (p->state_fd >= 0) {
+        hg_posix_note_boot(p);
         close(p->state_fd);
     }
 }

@@ -22,14 +22,17 @@ typedef struct {
     bool connecting;
 } hg_posix_socket;
 
+#define HG_POSIX_BLOCK 4096
+
 struct hg_posix {
     hg_platform platform;
     char failure[320];
 
     int state_fd;
-    const uint8_t *state; /* the file, mapped for reading */
-    size_t state_size;
-    uint8_t boot[32]; /* the id of the system's boot, or zeros if it has none */
+    uint8_t block[HG_POSIX_BLOCK]; /* the part of that file that was last read */
+    size_t block_at, block_size;
+    bool of_this_boot; /* that file was last saved in the system's present boot */
+    uint8_t boot[32];  /* the id of the system's boot, or zeros if it has none */
     bool has_saved;
 
     hg_posix_edge edges[HG_MAX_EDGES];
