@@ -9,3 +9,4 @@
 - **Limit:** Nothing can prevent dropped packets, and a gateway cannot tell them from silence until it asks. Somebody who outruns a `Listen` over 1,024 times also gets past the first fix.
 - **Tests:** `TestAGatewayIsToldThatACopyOfItsListenCameFirst`, `TestForgedAnswersToChecksHideALostRegistrationOnlyForHours`.
 - **Cost:** About 0.2 MB a month for a listener that is woken by TCP.
+- **Why keyed checks were not built:** They cannot restore the 5 s. Whoever can forge a check can drop the wake-up, and until the next check, 7 minutes later, that run looks to the gateway like one without a command. He can then drop its new registrations too. So they would only bring the gateway's warning forward, from hours to minutes. They would need a key for each line, a count of its datagrams, and new code in a C core that has 7 bytes to spare. `TestForgedAnswersToChecksHideNothingBeyondTheNextCheck` is expected to fail.

@@ -41,6 +41,7 @@ type sleeper struct {
 
 	needsStream bool          // until TLS has answered, or failed
 	onStream    bool          // it has dialled since
+	writtenAt   int           // the edge that has answered a write since the last dial, or -1
 	spareUntil  time.Duration // see spareHandshakes
 	run         int           // see busyRun
 	runAt       time.Duration
@@ -59,7 +60,7 @@ func newSleeper(c *Config) *sleeper {
 	wake := c.Wake
 	wake.Edges, wake.Prefix, wake.Random = c.Edges, c.Prefix, c.Random
 	wake.Short = c.Thrifty && c.KeepAlive > lookoutAbove && c.Since == 0
-	return &sleeper{Listener: listen.New(wake)}
+	return &sleeper{Listener: listen.New(wake), writtenAt: -1}
 }
 
 // TakeTicket takes a Ticket frame of the main connection, with the keys that the connection exports.
@@ -87,6 +88,7 @@ func (c *Core) Wrote(newest wire.Commit, edge int) {
 	if s := c.tracks[0].sleeper; s != nil && (newest != 0 || c.tracks[0].config.Wake.Way == listen.ByWrites) {
 		if edge >= 0 {
 			s.Works(edge)
+			s.writtenAt = edge
 		}
 		if newest == 0 {
 			newest = unknown
@@ -191,7 +193,11 @@ func (s *sleeper) poll(now time.Duration, l *track) (effects Effects, deadline t
 	if l.unsealed != nil { // the track has just timed out
 		due = now
 	}
-	if effects.Dial && s.Usable(now) {
+	switch {
+	case !effects.Dial:
+	case l.config.Wake.Way == listen.ByWrites && s.writtenAt >= 0: // it has no registrations that would tell it of another
+		effects.Prefers, effects.Edge, s.writtenAt = true, s.writtenAt, -1
+	case s.Usable(now):
 		effects.Prefers, effects.Edge = !s.onStream && l.failures == 0, s.Edge()
 	}
 	s.onStream = l.connected && !l.sealed

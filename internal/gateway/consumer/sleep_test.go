@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/gateway/listen"
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -479,6 +480,39 @@ func TestAMeterThatSleepsCollectsAtTheEdgeThatAnsweredItsWrite(t *testing.T) {
 	}
 }
 
+// longestWithoutUDP returns how long a command took at most from a write, with two edges frozen in turn.
+func longestWithoutUDP(t *testing.T) (longest time.Duration) {
+	for seed := range uint64(20) {
+		f := newField(t, listen.ByWrites, 3, seed)
+		f.forgetsUDP = 0
+		f.pass(time.Minute)
+		for _, edge := range []int{0, 1, 2, 1, 0} {
+			f.last, f.frozen = f.last+1, []bool{edge != 0, edge != 1, edge != 2}
+			wrote := f.now
+			f.core.Wrote(f.last, edge)
+			if f.pass(10 * time.Minute); f.heard < f.last {
+				t.Fatalf("with only edge %d left, it has heard %d of %d", edge, f.heard, f.last)
+			}
+			longest = max(longest, f.heardAt-wrote)
+		}
+	}
+	return longest
+}
+
+func TestAMeterWithoutUDPDialsTheEdgeThatAnsweredItsWrite(t *testing.T) {
+	if took := longestWithoutUDP(t); took > patience+2*time.Second {
+		t.Errorf("a command took %v", took)
+	}
+}
+
+func TestAMeterWithoutUDPHasItsCommandWithinFiveSecondsOfItsWrite(t *testing.T) {
+	var shown error
+	if took := longestWithoutUDP(t); took > 5*time.Second {
+		shown = fmt.Errorf("a command took %v", took)
+	}
+	knownbug.Expect(t, shown)
+}
+
 func TestACommandByUDPTakesThreeWakeUpsItsDeliveryAndOneAnswerToARegistration(t *testing.T) {
 	f := newField(t, listen.ByUDP, 3, 1)
 	f.pass(time.Minute)
@@ -517,6 +551,34 @@ func TestForgedAnswersToChecksHideALostRegistrationOnlyForHours(t *testing.T) {
 	if f.pass(150 * time.Minute); f.heard < f.last {
 		t.Error("the command has not come")
 	}
+}
+
+func TestForgedAnswersToChecksHideNothingBeyondTheNextCheck(t *testing.T) {
+	f := newField(t, listen.ByTCP, 3, 1)
+	f.pass(3 * time.Hour)
+	clear(f.waiting)
+	f.last++
+	var shown error
+	if f.pass(10 * time.Minute); f.heard < f.last {
+		shown = errors.New("the command has not come in ten minutes")
+	}
+	knownbug.Expect(t, shown)
+}
+
+func TestAListenerUsesAnEdgeAtOnceThatHasReturnedAfterHours(t *testing.T) {
+	var shown error
+	for seed := range uint64(5) {
+		f := newField(t, listen.ByUDP, 3, seed)
+		f.frozen[0] = true
+		f.pass(3 * time.Hour)
+		f.frozen[0] = false
+		f.pass(5 * time.Second)
+		f.frozen[1], f.frozen[2] = true, true
+		if took := f.command(); took > 5*time.Second {
+			shown = errors.New("with the other two frozen, a command took over 5 s")
+		}
+	}
+	knownbug.Expect(t, shown)
 }
 
 func TestAShortExchangeTakesOneWayAndOutlastsAnyTwoFrozenEdges(t *testing.T) {
