@@ -2,10 +2,12 @@ package salvage
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
@@ -108,4 +110,17 @@ func TestSeamTellsOfNewCertificatesBeforeItRevokesOldOnes(t *testing.T) {
 	if told, revoked := find(follow), find(broker.AppendRevoke(nil, "valve", 2)); told < 0 || revoked < told {
 		t.Errorf("the new certificate is in entry %d, and the revocation in entry %d", told, revoked)
 	}
+}
+
+func TestAFastClockEndsNoExpiryInASeamOfFormat7(t *testing.T) {
+	state, head := survivorOf(wire.Format7)
+	expiry := state.ExpiryClock()
+	for _, e := range (Seam{Now: lost.Add(time.Hour)}).entries(head, 1000, state.Timing(), nil) {
+		state.Apply(e, nil)
+	}
+	var shown error
+	if added := state.ExpiryClock() - expiry; added > 1 {
+		shown = fmt.Errorf("the seam adds %d ms to the expiry clock", added)
+	}
+	knownbug.Expect(t, shown)
 }
