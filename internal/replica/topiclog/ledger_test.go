@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/logread"
 )
@@ -47,6 +48,30 @@ func TestNobodySeesALedgerBeforeABackgroundFlushHasEnded(t *testing.T) {
 	if !slices.Equal(describeTree(t, aside, aside.root, 0, nil), describeTree(t, inTurn, inTurn.root, 0, nil)) {
 		t.Error("the trees differ")
 	}
+}
+
+func TestNoGatewayOfALargeFleetNeedsTheArchiveToFindItsNewCommand(t *testing.T) {
+	t.Parallel()
+	const archived = 1 << 30 // commit numbers between two broadcasts
+	broadcastTwice := func(gateways wire.Commit) error {
+		var all topics
+		l := new(ledger)
+		for old := wire.Commit(1); old <= gateways; old++ {
+			all.add(fmt.Appendf(nil, "commands/%d/", old), topic{last: archived + old})
+			l.set(&all, flat.Ref(old), extent{began: none, oldest: old, newest: archived + old})
+			l.gaps.add(flat.Ref(old), recordGap{old, archived + old}, 0)
+		}
+		for old := wire.Commit(1); old <= gateways; old++ {
+			if l.Quiet(all.name(flat.Ref(old)), old) < archived {
+				return fmt.Errorf("gateway %d of %d must search the archive", old, gateways)
+			}
+		}
+		return nil
+	}
+	if err := broadcastTwice(12_000); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, broadcastTwice(20_000))
 }
 
 func TestPrefixLengthsRuleOutNoPrefixThatIsCounted(t *testing.T) {
