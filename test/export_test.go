@@ -44,22 +44,48 @@ func TestExportLeavesOutTheLastRecordsThatASalvageKept(t *testing.T) {
 	}
 }
 
+func (c *cluster) copyFirstDisk() string {
+	to := filepath.Join(c.t.TempDir(), "data")
+	c.agree()
+	c.must(c.Replicas[0].Stop(), os.CopyFS(to, os.DirFS(c.Replicas[0].Data)), c.Replicas[0].Start())
+	c.command(argv("status --wait --timeout 50s"))
+	return to
+}
+
 func TestExportLeavesOutWhatTheOtherSideOfASplitServes(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1})
-	c.agree()
-	copyData := func() string {
-		to := filepath.Join(t.TempDir(), "data")
-		c.must(c.Replicas[0].Stop(), os.CopyFS(to, os.DirFS(c.Replicas[0].Data)), c.Replicas[0].Start())
-		c.command(argv("status --wait --timeout 50s"))
-		return to
-	}
-	early, written := copyData(), c.storeWidely("before")
+	early, written := c.copyFirstDisk(), c.storeWidely("before")
 	c.splitFirstGroup()
-	late := copyData()
+	late := c.copyFirstDisk()
 	c.goBack(0, "--data", early)
 	c.finishRestore()
 	c.command(argv("status --wait --timeout 50s"))
 	c.expectExported(c.writtenIn(0, written), late)
+}
+
+// A revoked sender is not among those that a split keeps, but its commands stay in group 0 like any.
+func TestExportHasTheLostCommandsOfASenderThatASplitWouldHaveMoved(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	early, sender := c.copyFirstDisk(), movedName("control")
+	c.publish(c.client(sender, 1), "commands/valve/main", "open")
+	c.command(argv("credential revoke --allow-unknown " + sender))
+	c.splitFirstGroup()
+	late := c.copyFirstDisk()
+	c.goBack(0, "--data", early)
+	c.finishRestore()
+	c.command(argv("export commands/ --timeout 50s --data "+late), "open")
+}
+
+func TestASalvageNamesTheRecordsThatAnEarlierOnesSplitKeepsFromReaders(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1, Groups: 2})
+	worse, written := c.copyFirstDisk(), c.storeWidely("lost")
+	better := c.copyFirstDisk()
+	c.goBack(0, "--data", worse)
+	c.finishRestore()
+	c.splitFirstGroup()
+	c.must(mentions(c.goBack(0, "--data", better), []string{"NOT served", "groups [2]", "harrowgate export"}))
+	c.finishRestore()
+	c.expectExported(c.writtenIn(2, written), better)
 }
 
 func TestExportHasTheLostWritesAfterTheSuccessorIsSplitAndSalvaged(t *testing.T) {

@@ -159,6 +159,10 @@ func salvageGroup(ctx context.Context, op *cli.Operator, survivor salvage.Surviv
 		salvage.Report
 	}{op.InGroup(), report}, func(w io.Writer) {
 		fmt.Fprintf(w, "Group %d has its records after commit %d through commit %d. Its later writes are lost.\n", group, report.Floor, report.Last)
+		if u := report.Unserved; u != nil {
+			fmt.Fprintf(w, "Its records after commit %d are NOT served if their gateways are now in groups %v, which were split from an earlier salvage that lacked them. "+
+				"Keep the survivor's folder, and get them with: harrowgate export --data %s\n", u.After, u.Groups, cli.ShellWords(survivor.Data))
+		}
 		writeDamage(w, report, op.Cluster.DiskBudget)
 		writePostponed(w, report)
 		writeUnheld(w, report)

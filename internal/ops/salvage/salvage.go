@@ -74,6 +74,8 @@ type Report struct {
 	SplitCalledOff bool `json:"split_called_off,omitempty"`
 	// BeforeSplit says that the group came from a split, and that its data ends before that.
 	BeforeSplit bool `json:"before_split,omitempty"`
+	// Unserved is set if readers will not get all of the survivor's records.
+	Unserved *Unserved `json:"unserved,omitempty"`
 	// DroppedWills counts the wills of MQTT clients that will never be stored. WillsFile, in the successor's folder, lists them.
 	DroppedWills int    `json:"wills_dropped,omitempty"`
 	WillsFile    string `json:"wills_file,omitempty"`
@@ -300,6 +302,7 @@ func RunGroup(c *config.Cluster, survivor Survivor, names []broker.Name, current
 		if report, err = from.fill(next, *c, withNames); err != nil {
 			return err
 		}
+		report.Unserved = unserved(c.Map(), group.Index, from.kin.salvagesOf(group.Index), report.Last)
 		if err := registry.Of(*c).RecordSalvage(registry.Salvage{Group: group.Index, First: report.Began, Shared: report.Through}); err != nil {
 			return err
 		}
