@@ -151,7 +151,7 @@ func TestLeavingSomethingOutDestroysNothing(t *testing.T) {
 	c.commandFails(argv("retention --max-size 300"), "needs a unit")
 	c.commandFails(argv("retention --max-age 500us"), "the least is 1ms")
 	c.command(argv("retention"), "no age or size limit")
-	c.command(argv("retention --max-size 300GiB"), "at most 300 GiB")
+	c.command(argv("retention --max-size 2GiB"), "at most 2 GiB")
 	c.command(argv("retention --max-size 0"), "no age or size limit")
 	c.commandFails([]string{"publish", "t", "--credential", ""}, "--credential is empty")
 	c.commandFails([]string{"publish", "t", "--outbox", ""}, "--outbox is empty")
