@@ -1,10 +1,12 @@
 package recall
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -29,8 +31,33 @@ func reset(ends Ends) error {
 	if err != nil {
 		return fmt.Errorf("send from %v: %w", ends.Edge, err)
 	}
-	_ = unix.Connect(fd, socketAddress(ends.Client)) // it is still under way, or the client has a new connection between those ports
+	// Any other error says that the client has a new connection between those ports.
+	if errors.Is(unix.Connect(fd, socketAddress(ends.Client)), unix.EINPROGRESS) {
+		sendSynAck(ends)
+	}
 	return nil
+}
+
+// sendSynAck does the same for a client behind a NAT or a firewall. Those drop a server's SYN, but take a SYN-ACK
+// for a late copy. Only a process that may open raw sockets can send one, and any other does nothing.
+func sendSynAck(ends Ends) {
+	conn, err := net.DialIP("ip:tcp", &net.IPAddr{IP: ends.Edge.Addr().AsSlice()}, &net.IPAddr{IP: ends.Client.Addr().AsSlice()})
+	if err != nil {
+		return
+	}
+	defer func() { _ = conn.Close() }()
+	const size, synAck, flagsAt, checksumAt = 20, 0x12, 13, 16
+	segment := make([]byte, size)
+	binary.BigEndian.PutUint16(segment, ends.Edge.Port())
+	binary.BigEndian.PutUint16(segment[2:], ends.Client.Port())
+	segment[flagsAt-1], segment[flagsAt] = size/4<<4, synAck
+	sum := uint32(unix.IPPROTO_TCP + size) // with the addresses, the pseudo-header of RFC 9293, section 3.1
+	for word := range slices.Chunk(slices.Concat(ends.Edge.Addr().AsSlice(), ends.Client.Addr().AsSlice(), segment), 2) {
+		sum += uint32(binary.BigEndian.Uint16(word))
+		sum = sum&0xffff + sum>>16
+	}
+	binary.BigEndian.PutUint16(segment[checksumAt:], ^uint16(sum))
+	_, _ = conn.Write(segment) // the next round sends another
 }
 
 func socketAddress(a netip.AddrPort) unix.Sockaddr {

@@ -39,11 +39,42 @@ func halfOpen(t *testing.T, port *net.TCPListener, to string) (*net.TCPConn, End
 }
 
 func TestARecallEndsAConnectionThatOnlyTheClientStillHas(t *testing.T) {
+	checkRecall(t, "127.0.0.1", nil)
+}
+
+// Linux's connection tracking takes a SYN from the server of an established connection for invalid, and a NAT then passes it no further.
+func TestARecallEndsAConnectionBehindANAT(t *testing.T) {
+	raw, err := net.Dial("ip4:tcp", "127.0.0.1")
+	if err != nil {
+		t.Skip("it needs the right to raw sockets:", err)
+	}
+	must(t, raw.Close())
+	const flagsAt, syn = 13, 2
+	dropSYNs := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: flagsAt}, {Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: syn, Jf: 1},
+		{Code: unix.BPF_RET | unix.BPF_K}, {Code: unix.BPF_RET | unix.BPF_K, K: 1 << 16},
+	}
+	checkRecall(t, "127.0.0.1", dropSYNs)
+	if l, err := net.Listen("tcp", "[::1]:0"); err == nil {
+		must(t, l.Close())
+		checkRecall(t, "::1", dropSYNs)
+	}
+}
+
+// checkRecall puts the filter, if any, before the client.
+func checkRecall(t *testing.T, to string, filter []unix.SockFilter) {
 	port, err := net.ListenTCP("tcp", nil)
 	must(t, err)
 	t.Cleanup(func() { _ = port.Close() })
 	dir := t.TempDir()
-	client, ends := halfOpen(t, port, "127.0.0.1")
+	client, ends := halfOpen(t, port, to)
+	if filter != nil {
+		raw, err := client.SyscallConn()
+		must(t, err)
+		must(t, raw.Control(func(fd uintptr) {
+			must(t, unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}))
+		}))
+	}
 	before := NewBook(dir)
 	before.Connected(ends)
 	before.mustSave(t)
