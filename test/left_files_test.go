@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -240,4 +241,19 @@ func TestDataThatAnEarlierVersionServedFromIsNotTakenForAnEarlierStays(t *testin
 		_, err := m.operator.tryCommand("start", "--without", "2")
 		return err
 	})
+}
+
+func TestAFolderWithoutADateBelievesNoRevocationThatAnotherClusterLeft(t *testing.T) {
+	c := start(t, smallCluster)
+	edge := c.Edges[0]
+	c.must(edge.Stop(), os.Remove(filepath.Join(edge.Dir, config.MadeFile)))
+	c.leaveAnothersFiles(edge.Dir, true, "meter")
+	c.must(os.Remove(filepath.Join(edge.Dir, config.StandbyFile)), edge.Start())
+	c.ready()
+	list, _, err := blocklist.Open(config.Folder{Dir: edge.Dir, Cluster: c.Config.ID})
+	c.must(err)
+	if list.RevokedBefore("meter") != 0 {
+		err = errors.New("the edge refuses a name that only the other cluster has revoked")
+	}
+	knownbug.Expect(t, err)
 }

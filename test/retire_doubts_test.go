@@ -1,13 +1,17 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/edge/signing"
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -84,4 +88,32 @@ func TestRetireWaitsForACopyThatConnectedInACrowdWhileTheSignerWasDown(t *testin
 	w.commandFails(argv("authority retire"), "billing", "nothing was retired")
 	w.must(w.Signer.Start())
 	w.awaitRecordedCopy()
+}
+
+func TestRetireWaitsForACopyThatOnlyALostAuthorityFolderHadRecorded(t *testing.T) {
+	w := startWithACopy(t)
+	w.awaitSighting("billing.pem")
+	w.must(w.Signer.Kill())
+	w.run("cp -a $GRID/authority backup")
+	w.must(w.Signer.Start())
+	w.useTheCopy()
+	w.awaitRecordedCopy()
+	w.eventually("the edge has left the handshake to the signer", func() error {
+		w.command(argv("status --wait --timeout 55s"))
+		w.handshake("billing.pem") // which has the signer report again
+		w.must(w.Edges[0].Stop())
+		if strings.Contains(fileText(filepath.Join(w.Config.EdgeDir(0), signing.SightingsFile)), string(w.credentialIn("copy.pem").Certificate().Raw)) {
+			return errors.Join(errors.New("it has not"), w.Edges[0].Start())
+		}
+		return nil
+	})
+	w.must(w.Signer.Kill(), w.Edges[0].Start())
+	w.run("rm -r $GRID/authority; cp -a backup $GRID/authority")
+	w.command(argv("status --wait --timeout 55s"))
+	_, refusal := w.tryCommand("authority", "retire")
+	var shown error
+	if refusal == nil {
+		shown = errors.New("the copy is shut out")
+	}
+	knownbug.Expect(t, shown)
 }

@@ -79,3 +79,21 @@ func TestARevocationCoversAnOldFastCertificateThatNobodyKnowsOf(t *testing.T) {
 	w.awaitRevoked("meter.pem")
 	w.run("since third.pem", "commit")
 }
+
+func TestARevocationThatIsRepeatedAfterAnOutageCoversAnOldFastCertificate(t *testing.T) {
+	w := start(t, oneSmallGroup).workbench()
+	w.issueAhead("meter")
+	w.must(w.EachReplica((*local.Replica).Kill))
+	w.commandFails(argv("credential revoke meter --allow-unknown --timeout 1s"), "--again")
+	w.must(w.EachReplica((*local.Replica).Start))
+	w.command(argv("credential revoke --again --timeout 50s"))
+	w.awaitRevoked("meter.pem")
+}
+
+func TestRetireRefusesIfAnEdgeWasRemovedWithItsHandshakes(t *testing.T) {
+	w := meetACopyAtOneEdge(t)
+	w.must(w.Edges[0].Kill())
+	w.command(argv("remove-edge 0 --timeout 50s"))
+	w.commandFails(argv("authority retire"), "nothing was retired")
+	w.command(argv("authority status"), "lacks the last handshakes of edge-0")
+}

@@ -1,12 +1,12 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
 	"testing"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/folders"
@@ -122,13 +122,17 @@ func TestAReplacementKnowsTheSiteOfAnotherOperatorsReplacement(t *testing.T) {
 }
 
 func TestTheSiteOfAReplacementInAnOutageIsKnownToOtherOperators(t *testing.T) {
-	day, _ := startWithHostsAtOneSite(t)
+	day, night := startWithHostsAtOneSite(t)
 	day.agree()
 	day.must(day.EachReplica((*local.Replica).Kill))
 	day.operator.command(argv("replace 1 --host 127.0.0.2 --timeout 50s"))
 	day.must(day.Replicas[0].Start(), day.Replicas[2].Start())
 	day.arrive(day.Replicas[1])
-	directory, err := day.Admin.Directory(day.ctx())
-	day.must(err)
-	knownbug.Expect(t, mentions(fmt.Sprint(directory.Sites()), listOf("127.0.0.2:a")))
+	day.eventually("the site is recorded", func() error {
+		directory, err := day.Admin.Directory(day.ctx())
+		return errors.Join(err, mentions(fmt.Sprint(directory.Sites()), listOf("127.0.0.2:a")))
+	})
+	day.operator.command(argv(longWait))
+	day.must(day.Replicas[2].Kill())
+	night.operator.commandFails(argv("replace 2 --host 127.0.0.3 --timeout 50s"), "site a already has 1")
 }

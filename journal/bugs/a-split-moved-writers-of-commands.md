@@ -16,3 +16,5 @@
 The issuer now asks the primary of group 0, which costs one more round of status requests. `TestNoWriterOfCommandsIsIssuedIntoTheWayOfASplit` and `TestASplitThatAnotherOperatorHasCalledOffRefusesNoName` show both.
 
 **What remains.** Issuing needs no cluster, so a folder that reaches no primary goes by its own file. `TestAFolderThatReachesNoPrimaryIssuesNoWriterIntoTheWayOfASplit` is expected to fail.
+
+Such a folder sees the same whether or not a split is planned, and a gateway's group follows from its name alone. So it could only refuse every such name, or add `@group-0` to it. The first ends issuing on a machine without a network, and the second changes the name that the operator asked for. Neither was built.

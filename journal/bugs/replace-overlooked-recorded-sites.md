@@ -12,4 +12,4 @@
 
 **Second fix.** `replace --host` did not record its own host's site, so two operators' replacements could still give one site a majority. It now does, if its group has a primary: `TestAReplacementKnowsTheSiteOfAnotherOperatorsReplacement`.
 
-**Still open.** Without a primary nothing can be logged, and no later command makes up for that until it changes the hosts: `TestTheSiteOfAReplacementInAnOutageIsKnownToOtherOperators`.
+**Third fix.** Without a primary nothing could be logged. The new folder now has its host's site, the replica passes that on with its address, and the primary logs it if the directory has none: `TestTheSiteOfAReplacementInAnOutageIsKnownToOtherOperators`. While group 0 has no primary, the other commands have the other groups log the sites. That part has no test.

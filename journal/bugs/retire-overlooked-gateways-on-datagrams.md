@@ -7,4 +7,5 @@
 - **Rejected:** Ending all tickets at `rotate` would start a whole fleet's handshakes at once, and those count only for a day. Listing the senders would count every gateway that has renewed and kept its ticket.
 - **Tests:** `TestRetireWaitsForAGatewayThatSendsOnlyDatagrams`, `TestARollCallAsksOldTicketsEachRoundAtABoundedRate`.
 - **Cost:** In a rotation, two handshakes a day for each gateway that has yet to renew.
-- **Still open:** One rotation in 16 has the same stamp as the one before. If it begins within five days of that one's end, it does not ask the holders of that one's tickets.
+- **Second fix:** One rotation in 16 had the same stamp as the one before. `rotate` now draws authorities until it has one whose stamp differs: `TestNoRotationHasTheStampOfTheOneBefore`.
+- **Still open:** `install` cannot draw again, since the stamp comes from the certificate that the utility has signed. One such rotation in 16 repeats the stamp of an `install` before it. If it begins within five days of that one's end, it does not ask the holders of that one's tickets.

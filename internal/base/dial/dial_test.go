@@ -214,3 +214,25 @@ func TestADialTriesEachAddress(t *testing.T) {
 		t.Errorf("connected to %v", conn.RemoteAddr())
 	}
 }
+
+func TestAHintServesUntilALookUpSucceeds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		resolver := new(fakeResolver)
+		names := NewNames(resolver.resolve)
+		expect := func(want netip.Addr) {
+			t.Helper()
+			if got, err := names.Lookup(t.Context(), "r0"); !slices.Equal(got, []netip.Addr{want}) || !slices.Equal(names.Hint("r0"), got) {
+				t.Errorf("got %v, want %v: %v", got, want, err)
+			}
+		}
+		names.Suggest("r0", []netip.Addr{oldHome})
+		expect(oldHome)
+		resolver.set(0, newHome)
+		time.Sleep(Rest)
+		expect(newHome)
+		names.Suggest("r0", []netip.Addr{oldHome})
+		resolver.set(0)
+		time.Sleep(Rest)
+		expect(newHome)
+	})
+}

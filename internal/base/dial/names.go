@@ -198,3 +198,29 @@ func usable(all []netip.Addr) (addresses []netip.Addr) {
 	}
 	return addresses
 }
+
+// maxHint bounds the addresses of one host that a node passes on.
+const maxHint = 4
+
+// Hint returns some of the addresses that a name last had, for a node that may be unable to look it up. It asks no name server.
+func (n *Names) Hint(host string) []netip.Addr {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if e := n.byHost[host]; e != nil {
+		return slices.Clone(e.addresses[:min(len(e.addresses), maxHint)])
+	}
+	return nil
+}
+
+// Suggest takes another node's Hint, if the name has no addresses here. The next look-up that succeeds replaces it.
+// A false one only makes a handshake fail.
+func (n *Names) Suggest(host string, hint []netip.Addr) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if hint = usable(hint); hint != nil && host != "" {
+		if e := n.entry(host); e.addresses == nil {
+			e.addresses, e.needed = hint, time.Now()
+			n.saveSoon()
+		}
+	}
+}

@@ -120,7 +120,7 @@ lists them and changes nothing. Otherwise the old key is deleted.`,
 			return errors.Join(op.Print(state, state.write),
 				errors.New("nothing was retired, since credentials that this folder does not list may be using the old authority. If none is, give --force"))
 		case state.Unasked != "":
-			return fmt.Errorf("nothing was retired: %s\nRun this again once every edge answers and is upgraded, or has been removed. --offline --force goes on without them, and may shut out their clients", state.Unasked)
+			return fmt.Errorf("nothing was retired: %s\nRun this again once every edge answers and is upgraded. --offline --force goes on without them, and may shut out their clients", state.Unasked)
 		case !state.Complete:
 			return errors.New("nothing was retired: this folder's register is newer than the old authority, so clients that it does not list may be using that. If none is, give --force")
 		}

@@ -89,6 +89,9 @@ func describeAuthorities(ctx context.Context, cluster config.Cluster, limit uint
 	if doubts.Lost {
 		state.Doubts = append(state.Doubts, "Some handshakes of this rotation were not recorded, as when the signer is down for long or runs version 0.5.0. So copies of credentials may be unlisted.")
 	}
+	if len(doubts.Removed) > 0 {
+		state.Doubts = append(state.Doubts, fmt.Sprintf("This folder lacks the last handshakes of %s, removed during this rotation. So copies of credentials may be unlisted.", strings.Join(doubts.Removed, ", ")))
+	}
 	if doubts.Unshown {
 		state.Doubts = append(state.Doubts, "In the last day some gateways have sent datagrams before an edge could ask for their certificates. Wait until more have renewed, and then for a day.")
 	}

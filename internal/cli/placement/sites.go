@@ -5,9 +5,11 @@ import (
 	"maps"
 
 	"corvale.example/harrowgate/internal/cli"
+	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/layout"
 	"corvale.example/harrowgate/internal/ops/spares"
+	"corvale.example/harrowgate/internal/replica/directory"
 )
 
 // withSites wraps a command that places replicas, so that it keeps to the sites that any operator has given their hosts, and off the spares' ports.
@@ -30,11 +32,23 @@ func withSites(run cli.Operation) cli.Operation {
 
 // recordSites tells the cluster a file's sites. It cannot fail, since a move must work without group 0.
 func recordSites(ctx context.Context, op *cli.Operator, c config.Cluster) {
-	if len(c.Sites) > 0 {
-		ctx, cancel := context.WithTimeout(ctx, op.Timeout)
-		defer cancel()
-		_ = op.Groups[0].RecordSites(ctx, layout.SitesInUse(c))
+	if len(c.Sites) == 0 {
+		return
 	}
+	first, cancel := context.WithTimeout(ctx, op.Timeout)
+	defer cancel()
+	if op.Groups[0].RecordSites(first, layout.SitesInUse(c)) == nil || !op.SeveralGroups() {
+		return
+	}
+	var facts []directory.Fact
+	for host, site := range layout.SitesInUse(c) {
+		if site != "" {
+			facts = append(facts, admin.HostSite{Host: host, Site: site}.Provisional())
+		}
+	}
+	others, cancel := context.WithTimeout(context.WithoutCancel(ctx), cli.AskTimeout)
+	defer cancel()
+	_, _ = op.Groups[1:].Spread(others, facts...)
 }
 
 // recordSiteOf is recordSites for one host, if the folder gives it a site.

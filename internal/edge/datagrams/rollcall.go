@@ -40,6 +40,9 @@ func (r Rotation) Stamp(unix uint32, isOld bool) uint8 {
 	return uint8(1 + roundStamps + fresh%authorityStamps)
 }
 
+// HasOwnStamp reports whether the new authority's stamp differs from that of the rotation before, whichever that was.
+func (r Rotation) HasOwnStamp() bool { return r.Stamp(0, false) != spareStamp }
+
 // A RollCall has gateways show their certificates in a rotation, which knows its clients only by their handshakes.
 // It takes a ticket for dead that is from before the rotation, or from the old authority and an earlier round. It is safe for concurrent use.
 type RollCall struct {

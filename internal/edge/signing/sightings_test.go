@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/renewal"
 )
 
@@ -125,4 +126,17 @@ func TestADamagedOverflowCountsAsALossInItsRotationAlone(t *testing.T) {
 			t.Errorf("damage from byte %d is not reported for its rotation alone: %v", from, err)
 		}
 	}
+}
+
+func TestAnEdgeThatCrashesJustAfterAHandshakeDoesNotHideIt(t *testing.T) {
+	dir, d, restarted := t.TempDir(), NewDesk(nil, nil, nil), NewDesk(nil, nil, nil)
+	meetFleet(t, dir, 1, time.Now())
+	d.Load(dir, nil)
+	d.seen.note(sightingKey{Signature: "copy"}, sighting{Rotation: "old", Behind: &renewal.Client{Name: "copy"}})
+	restarted.Load(dir, nil)
+	var shown error
+	if page := restarted.Uses(renewal.UsesQuery{Authority: "old"}, nil); len(page.Uses) < 2 && !page.Lost {
+		shown = errors.New("it neither lists the handshake nor says that it has lost one")
+	}
+	knownbug.Expect(t, shown)
 }

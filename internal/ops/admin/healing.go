@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -23,6 +24,8 @@ type SpareCall struct {
 	Replica *config.SeatOffer `json:"replica,omitempty"` // with an offer
 	// ShutOut is how a spare without a log learns whose calls to refuse.
 	ShutOut config.ShutOut `json:"shut_out,omitempty"`
+	// Found has the addresses of the group's hosts, so that a spare can take a seat while the name server is down.
+	Found map[string][]netip.Addr `json:"found,omitempty"`
 }
 
 // Healing returns what the directory says of a cluster's spares.

@@ -14,6 +14,11 @@ type HostSite struct {
 	Site string `json:"site"`
 }
 
+// Provisional returns the fact by which any group may record a site that the directory lacks. Each decision of the first group outranks it.
+func (h HostSite) Provisional() directory.Fact {
+	return directory.Fact{Key: directory.Site.Key(h.Host), Value: h.Site, Stamp: 1}
+}
+
 func siteChanges(list []HostSite) (changes []directory.Change) {
 	for _, h := range list {
 		changes = append(changes, directory.Change{Verb: directory.Set, Key: directory.Site.Key(h.Host), Value: h.Site})

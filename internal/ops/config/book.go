@@ -4,11 +4,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 
+	"corvale.example/harrowgate/internal/base/dial"
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
@@ -24,6 +26,14 @@ type Residence struct {
 	Admin string `json:"admin,omitempty"`
 	// Holder is the name in the certificate that it runs on: a spare's, or its own. Version 0.7.0 neither tells nor keeps that.
 	Holder string `json:"holder,omitempty"`
+	// Site is that of its host, by the folder from which an operator sent it there. Version 0.7.0 passes over that too.
+	Site string `json:"site,omitempty"`
+}
+
+// A toldResidence is one that a node tells another. Found has its host's addresses, which the other may never have looked up.
+type toldResidence struct {
+	Residence
+	Found []netip.Addr `json:"found,omitempty"`
 }
 
 // Admits reports whether a spare's claim is to this very residence. The caller has checked the address.
@@ -208,7 +218,7 @@ func (b *Book) CheckCertificate(index int, issued uint64) error {
 func (b *Book) Encode() (text []byte, version int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	text, _ = json.Marshal(b.kept.Residences)
+	text, _ = json.Marshal(collect(b.kept.Residences, func(at Residence) toldResidence { return toldResidence{at, dial.System.Hint(Host(at.Peer))} }))
 	return text, b.version
 }
 
@@ -223,8 +233,13 @@ func (b *Book) Learn(text []byte) (moved []int, err error) {
 }
 
 func (b *Book) decode(text []byte) (theirs []Residence, _ error) {
-	if err := json.Unmarshal(text, &theirs); err != nil || len(theirs) != b.Len() {
+	var told []toldResidence
+	if err := json.Unmarshal(text, &told); err != nil || len(told) != b.Len() {
 		return nil, errors.Join(errors.New("the list of replicas' addresses is malformed"), err)
+	}
+	for _, at := range told {
+		dial.System.Suggest(Host(at.Peer), at.Found)
+		theirs = append(theirs, at.Residence)
 	}
 	return theirs, nil
 }
@@ -283,6 +298,9 @@ func (b *Book) take(theirs []Residence, firstHand bool) (moved []int, changed bo
 			*known, b.kept.Configured[i], moved, changed = at, b.configured[i], append(moved, i), true
 		case at.Since == known.Since && at.Holder != "" && at.Holder != known.Holder && (known.Holder == "" || firstHand):
 			known.Holder, changed = at.Holder, true
+		}
+		if known := &b.kept.Residences[i]; at.Since == known.Since && known.Site == "" && at.Site != "" {
+			known.Site, changed = at.Site, true
 		}
 	}
 	if changed {

@@ -27,7 +27,7 @@ func (r Replica) Residence() Residence {
 	if r.Moved == nil {
 		return Residence{}
 	}
-	at := Residence{Since: r.Moved.Since, Peer: r.Peers[r.Index], Link: r.Moved.Link, Admin: r.Moved.Admin}
+	at := Residence{Since: r.Moved.Since, Peer: r.Peers[r.Index], Link: r.Moved.Link, Admin: r.Moved.Admin, Site: r.Made.Site}
 	if r.Credential != nil {
 		at.Holder = r.Credential.Holder()
 	}

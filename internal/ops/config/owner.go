@@ -27,6 +27,8 @@ type Made struct {
 	At      uint64 `json:"at"` // in Unix nanoseconds
 	// Standby says that the folder was made with a StandbyFile. Save sets it.
 	Standby bool `json:"standby,omitempty"`
+	// Site is that of the host to which a replica is sent.
+	Site string `json:"site,omitempty"`
 
 	// The rest is what the group's other replicas knew when a replacement was made. It must not believe
 	// a revoked machine that reaches it before they do.

@@ -169,6 +169,12 @@ func (s Spare) Vacate() error {
 	return s.removeScratch()
 }
 
+// SetSeatAside is Vacate, but keeps the folder under another name, which it returns.
+func (s Spare) SetSeatAside(since uint64) (string, error) {
+	name := fmt.Sprint("replaced-", since)
+	return filepath.Join(s.Dir, name), s.rename(seatFolder, name)
+}
+
 // linkedData returns the folder on the spare's own disk that a seat's data/ links to, or "".
 func (s Spare) linkedData(seat string) string {
 	target, err := os.Readlink(filepath.Join(s.Dir, seat, DataFolder))

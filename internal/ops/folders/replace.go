@@ -55,7 +55,7 @@ func remakeReplica(c *config.Cluster, index int, host string, copyRate config.Si
 	if err != nil {
 		return nil, err
 	}
-	if err := (config.Made{Cluster: c.ID, At: credential.Issued}).Save(c.ReplicaDir(index)); err != nil {
+	if err := (config.Made{Cluster: c.ID, At: credential.Issued, Site: next.Sites.Of(config.Host(next.Replicas[index].Peer))}).Save(c.ReplicaDir(index)); err != nil {
 		return nil, err
 	}
 	folder, old := next.ReplicaFile(index), config.Replica{}

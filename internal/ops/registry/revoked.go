@@ -23,6 +23,8 @@ const (
 	RevocationAsked   RevocationStage = "revoked.txt"
 	RevocationApplied RevocationStage = "revoked-applied.txt" // by every group
 	RevocationRefused RevocationStage = "revoked-refused.txt" // by every group, or struck out
+	// RevocationOfAll has those that kept no certificate, and that some group may have for the earlier dates only.
+	RevocationOfAll RevocationStage = "revoked-all-dates.txt"
 )
 
 // A Revocation refuses the certificates of a name that were issued before a time.
@@ -86,7 +88,7 @@ func (folder Folder) RecordRevocations(stage RevocationStage, list []Revocation)
 
 // CopyRevocations gives a successor's folder all of this one's lists.
 func (folder Folder) CopyRevocations(successor Folder) error {
-	for _, stage := range []RevocationStage{RevocationAsked, RevocationApplied, RevocationRefused} {
+	for _, stage := range []RevocationStage{RevocationAsked, RevocationApplied, RevocationRefused, RevocationOfAll} {
 		list, err := folder.readRevocations(stage)
 		if err == nil {
 			err = successor.RecordRevocations(stage, list)
@@ -129,6 +131,11 @@ func (folder Folder) Revocations() ([]RevokedName, error) {
 		list = append(list, names[name])
 	}
 	return list, nil
+}
+
+// RevocationsOfAll returns that list.
+func (folder Folder) RevocationsOfAll() ([]Revocation, error) {
+	return folder.readRevocations(RevocationOfAll)
 }
 
 func (folder Folder) readRevocations(stage RevocationStage) (list []Revocation, _ error) {

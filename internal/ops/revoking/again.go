@@ -42,7 +42,7 @@ func (r Revoker) Again(ctx context.Context, first func(context.Context) error) (
 	if slices.ContainsFunc(groups, func(g held) bool { return g.before == nil }) {
 		return done, err
 	}
-	return done, errors.Join(err, r.recordOutcomes(recorded, groups))
+	return done, errors.Join(err, r.coverOldAgain(ctx, recorded), r.recordOutcomes(recorded, groups))
 }
 
 // held is what one group has afterwards.

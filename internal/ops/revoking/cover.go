@@ -2,7 +2,9 @@ package revoking
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"corvale.example/harrowgate/internal/ops/admin"
@@ -64,19 +66,42 @@ func (r Revoker) cover(ctx context.Context, revocations []admin.Revocation, regi
 // coverOld revokes the names' certificates that have no wire.Precedents, whatever their dates. Nothing may know of one that version 0.5.0
 // has dated ahead.
 func (r Revoker) coverOld(ctx context.Context, revocations []admin.Revocation) error {
-	var list []admin.Revocation
+	var names []string
 	for _, each := range revocations {
 		if !pki.IsReserved(each.Name) && each.Name != renewal.SignerName { // the cluster's own certificates go by their dates
-			list = append(list, admin.Revocation{Name: wire.OldCertificatesOf(each.Name), IssuedBefore: wire.OldCertificatesTime})
+			names = append(names, wire.OldCertificatesOf(each.Name))
 		}
 	}
-	if len(list) == 0 {
+	if len(names) == 0 {
 		return nil
 	}
 	_, err := admin.AskGroups(r.Groups, func(c *admin.Client) (progress, error) {
+		has, unasked := c.Revoked(ctx, c.Glance(ctx), names)
+		var list []admin.Revocation
+		for i, name := range names {
+			if unasked != nil || has.Before[i] == 0 {
+				list = append(list, admin.Revocation{Name: name, IssuedBefore: wire.OldCertificatesTime})
+			}
+		}
+		if len(list) == 0 {
+			return progress{}, nil
+		}
 		return r.commit(ctx, c, list)
 	})
 	return err
+}
+
+// coverOldAgain is coverOld for the recorded revocations at which that was left undone.
+func (r Revoker) coverOldAgain(ctx context.Context, recorded []registry.RevokedName) error {
+	undone, err := registry.Of(r.Cluster).RevocationsOfAll()
+	var list []admin.Revocation
+	for _, each := range undone {
+		at, found := slices.BinarySearchFunc(recorded, each.Name, func(n registry.RevokedName, name string) int { return strings.Compare(n.Name, name) })
+		if found && recorded[at].Latest() >= each.IssuedBefore { // or else it has been struck out
+			list = append(list, admin.Revocation(each))
+		}
+	}
+	return errors.Join(err, r.coverOld(ctx, list))
 }
 
 // coverAgain commits the recorded revocations that are dated in the future to cover a certificate in the register.

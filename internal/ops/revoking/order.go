@@ -53,6 +53,9 @@ func (r Revoker) Execute(ctx context.Context, o Order, first func(context.Contex
 		if err == nil {
 			unknown = r.coverOld(ctx, revocations)
 		}
+		if err != nil || unknown != nil {
+			unknown = errors.Join(unknown, registry.Of(r.Cluster).RecordRevocations(registry.RevocationOfAll, recordsOf(revocations)))
+		}
 		later, known := r.cover(ctx, revocations, register)
 		uncovered := errors.Join(unknown, known)
 		if commit = max(commit, later); err == nil && uncovered != nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/smallstep/pkcs7"
 
 	"corvale.example/harrowgate/internal/base/textfile"
+	"corvale.example/harrowgate/internal/edge/datagrams"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/ops/registry"
@@ -95,12 +96,21 @@ func parseCertificates(data []byte) []*x509.Certificate {
 func (r *Rotator) Rotate(ctx context.Context) error {
 	a, err := r.Cluster.Authority()
 	if err == nil && a.Rotation().Stage == pki.Settled {
-		a, err = r.begin(ctx, a, (*pki.Authority).Rotate)
+		a, err = r.begin(ctx, a, nextAuthority)
 	}
 	if err != nil {
 		return err
 	}
 	return r.introduce(ctx, a)
+}
+
+// nextAuthority draws new ones until edges can tell its gateways' tickets from those of the rotation before. Three in four will do.
+func nextAuthority(a *pki.Authority) (*pki.Authority, error) {
+	for {
+		if next, err := a.Rotate(); err != nil || (datagrams.Rotation{a.Newest(), next.Newest()}).HasOwnStamp() {
+			return next, err
+		}
+	}
 }
 
 // begin first finishes any earlier rotation, so that no node trusts a third authority, unless that one's key is lost.
@@ -117,7 +127,7 @@ func (r *Rotator) begin(ctx context.Context, a *pki.Authority, rotate func(*pki.
 		err = r.spread(ctx, a)
 	}
 	if err == nil {
-		err = registry.Of(r.Cluster).BeginCopies(next.Newest())
+		err = errors.Join(registry.Of(r.Cluster).BeginCopies(next.Newest()), accountFor(r.Cluster, next.Newest(), r.Cluster.RemovedEdges...))
 	}
 	if err != nil {
 		return nil, err

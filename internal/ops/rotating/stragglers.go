@@ -28,6 +28,7 @@ type Doubts struct {
 	Unrecorded bool                // some clients have moved, and the signer's record lacks a part of the rotation
 	Unshown    bool                // see renewal.UsesPage
 	Lost       bool                // the same
+	Removed    []string            // edges that were removed in the rotation, and whose last handshakes this folder lacks
 	Unasked    error               // of the edges that have not listed their clients
 }
 
@@ -68,6 +69,11 @@ func Stragglers(ctx context.Context, cluster config.Cluster, visit func(registry
 	recorded, err := registry.Of(cluster).HasAllCopies(a)
 	if err != nil {
 		return doubts, err
+	}
+	if !s.unused {
+		if doubts.Removed, err = unaccounted(cluster, s.fresh); err != nil {
+			return doubts, err
+		}
 	}
 	isOld := func(g registry.Grant) bool {
 		doubts.Unrecorded = doubts.Unrecorded || !recorded && g.Seen != nil && g.Seen.Authority == s.fresh
@@ -151,7 +157,12 @@ func KeepHandshakes(ctx context.Context, cluster config.Cluster, edge int) error
 		}
 		return registry.Of(cluster).RecordHandshakes(a.Newest(), made)
 	}}
-	return s.askEdge(ctx, admin.NewNode(operator, pki.RoleEdge, cluster.HTTPSAddresses()[place]))
+	if err := s.askEdge(ctx, admin.NewNode(operator, pki.RoleEdge, cluster.HTTPSAddresses()[place])); err != nil {
+		return err
+	} else if s.lost.Load() {
+		return errors.New("it has lost some")
+	}
+	return accountFor(cluster, a.Newest(), edge)
 }
 
 func (s *search) askEdges(ctx context.Context, operator *pki.Credential) error {

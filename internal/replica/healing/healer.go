@@ -49,6 +49,8 @@ type Config struct {
 	SameMachine func(a, b string) bool
 	// IsRevoked, if it is set, reports whether a spare's name is revoked. A free one then counts as removed.
 	IsRevoked func(spare string) bool
+	// IsEarlier, if it is set, reports whether a history of the group came before the healer's own.
+	IsEarlier func(history string) bool
 }
 
 // A Healer runs beside each replica, and acts while that is the primary. Its methods are called one at a time.
@@ -262,8 +264,11 @@ func (h *Healer) objection(v *View, seat Seat) string {
 
 // isOver reports whether a seat of this group, which a spare holds, can never take over. The applied log proves that even to a deposed primary.
 func (h *Healer) isOver(spare string, held Key) bool {
-	if held.Group != h.config.Group || held.History != h.config.History {
+	if held.Group != h.config.Group {
 		return false
+	}
+	if held.History != h.config.History { // a spare of 0.7.0 would delete its copy, which may have writes that the salvage lacked
+		return h.isEarlier(held.History) && h.contacts[spare].answer.Newest != 0
 	}
 	if held.Lineup != h.config.Lineup {
 		return held.Lineup < h.config.Lineup

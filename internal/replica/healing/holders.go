@@ -10,8 +10,7 @@ func (h *Healer) IsDeciding() bool { return h.deciding }
 
 // FormerHolders names the spares whose turn is over for good, as far as this group can tell: each that was removed, and
 // each whose seat in this group has been followed by another machine, lineup or history. The primary revokes those names.
-// isEarlier reports whether a history of the group came before the healer's own.
-func (h *Healer) FormerHolders(isEarlier func(history string) bool) (names []string) {
+func (h *Healer) FormerHolders() (names []string) {
 	if len(h.Facts().Spares) == 0 {
 		return nil
 	}
@@ -21,7 +20,7 @@ func (h *Healer) FormerHolders(isEarlier func(history string) bool) (names []str
 		case seat.Group != h.config.Group:
 			return false
 		case seat.History != h.config.History:
-			return isEarlier(seat.History)
+			return h.isEarlier(seat.History)
 		case seat.Lineup != h.config.Lineup:
 			return seat.Lineup < h.config.Lineup
 		}
@@ -33,4 +32,8 @@ func (h *Healer) FormerHolders(isEarlier func(history string) bool) (names []str
 		}
 	}
 	return names
+}
+
+func (h *Healer) isEarlier(history string) bool {
+	return h.config.IsEarlier != nil && h.config.IsEarlier(history)
 }

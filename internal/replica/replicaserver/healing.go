@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/dial"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -23,6 +25,8 @@ const (
 	// quietRebuildRate is how fast a spare copies from a group that takes no writes.
 	quietRebuildRate = int64(256 * config.MiB)
 	spareTimeout     = 2 * time.Second
+	// spareNameAge is how often each replica looks a free spare's host up.
+	spareNameAge = time.Minute
 )
 
 // A healer runs the replica's healing.Healer, and makes its calls to spares.
@@ -40,6 +44,10 @@ func newHealer(s *server) *healer {
 	h.core = healing.New(healing.Config{
 		Cluster: cfg.Cluster.String(), History: cfg.History().String(), Group: cfg.Group().Index, Lineup: int(s.lineup()), SameMachine: config.SameMachine,
 		IsRevoked: func(spare string) bool { return s.revocations.timeOf(spare) > 0 },
+		IsEarlier: func(history string) bool {
+			var id config.ID
+			return id.UnmarshalText([]byte(history)) == nil && cfg.History().Follows(id)
+		},
 	}, healing.NodeLog{Node: s.node, Index: cfg.Index, Budget: int64(cfg.DiskBudget), Locate: h.locate, Decided: h.logDecision})
 	return h
 }
@@ -73,7 +81,14 @@ func (h *healer) run(ctx context.Context) {
 	every(ctx, healing.DefaultPeriod, func() {
 		var calls []healing.Dispatch
 		var status *healing.Status
-		s.enter(func() { calls, status = h.core.Tick(s.Now()), h.core.Status() })
+		s.enter(func() {
+			calls, status = h.core.Tick(s.Now()), h.core.Status()
+			for _, spare := range h.core.Facts().Spares {
+				if spare.Available() { // a backup may become the primary while the name server is down
+					dial.System.Known(config.Host(spare.Peer), spareNameAge)
+				}
+			}
+		})
 		h.keepClients(status)
 		for _, d := range calls {
 			h.call(ctx, d)
@@ -98,6 +113,10 @@ func (h *healer) call(ctx context.Context, d healing.Dispatch) {
 	request.ShutOut = s.shutOut()
 	if seat := d.Call.Offer; seat != nil {
 		request.Replica = new(s.config.OfferSeat(seat.Index, d.Source, seat.Since, s.book))
+		request.Found = map[string][]netip.Addr{}
+		for _, peer := range request.Replica.Peers {
+			request.Found[config.Host(peer)] = dial.System.Hint(config.Host(peer))
+		}
 	}
 	client, known := h.spares[d.To.Name]
 	if !known {

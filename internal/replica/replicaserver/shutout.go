@@ -13,22 +13,20 @@ import (
 const maxShutOut = 512
 
 // revokeFormerHolders has the primary revoke each machine whose turn is over, whichever command or version has ended that.
+// It also records the sites of the machines that have followed.
 func (s *server) revokeFormerHolders(ctx context.Context) {
-	isEarlier := func(history string) bool {
-		var id config.ID
-		return id.UnmarshalText([]byte(history)) == nil && s.config.History().Follows(id)
-	}
 	every(ctx, healing.DefaultPeriod, func() {
 		var due []wire.Revocation
 		s.enter(func() {
 			due = s.unrevokedPredecessors()
-			for _, name := range s.healer.core.FormerHolders(isEarlier) {
+			for _, name := range s.healer.core.FormerHolders() {
 				if key := wire.KeyOf(name); s.node.Revocations().RevokedBefore(key) == 0 {
 					due = append(due, wire.Revocation{Key: key, IssuedBefore: uint64(s.node.Date().UnixNano())})
 				}
 			}
 		})
 		_ = s.commitAgain(ctx, due, nil) // it tries again
+		s.recordSites(ctx)
 	})
 }
 

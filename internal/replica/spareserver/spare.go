@@ -3,6 +3,7 @@
 package spareserver
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -15,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"corvale.example/harrowgate/internal/base/dial"
 	"corvale.example/harrowgate/internal/base/steady"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
@@ -72,10 +74,13 @@ type spare struct {
 	desk    *healing.Desk // it outlasts the phase, as does age
 	held    *healing.Key
 	offered *config.SeatOffer // by the call that is being answered
+	caller  pki.Identity      // of that call
 	// revoked has the nodes that primaries have said are shut out. It is only for refusing calls, and a seat does not inherit it.
 	revoked *blocklist.List
 	// Either of these ends the phase.
 	taken, released bool
+	// outlived says that the seat was released by a later history of its group.
+	outlived bool
 }
 
 // wait returns when ctx ends, which it does once the spare has taken a seat.
@@ -124,6 +129,11 @@ func (s *spare) serve(ctx context.Context, replica config.Replica, run RunFunc) 
 	if !s.released {
 		return err
 	}
+	if s.outlived {
+		kept, err := s.folder.SetSeatAside(s.held.Since)
+		s.log.Warn("a salvage has replaced the seat's group, so this spare sets its copy aside; that may have writes which the new history lacks, and can be deleted otherwise", "folder", kept)
+		return err
+	}
 	s.log.Info("the seat was called off, so this spare deletes its copy", "replica", s.held.Replica)
 	return s.folder.Vacate()
 }
@@ -140,7 +150,10 @@ func (s *spare) answerPrimaries(ctx context.Context, peers net.Listener, progres
 		if err := s.checkCaller(from, call.ShutOut); err != nil {
 			return healing.Answer{}, err
 		}
-		s.offered = call.Replica
+		for host, addresses := range call.Found {
+			dial.System.Suggest(host, addresses)
+		}
+		s.offered, s.caller = call.Replica, from
 		made := progress()
 		if made.Full {
 			s.desk.Fail(s.age.Elapsed(), "its file system was full")
@@ -223,4 +236,6 @@ func (s *spare) Take(seat healing.Seat) error {
 }
 
 // Vacate implements healing.Folder.
-func (s *spare) Vacate() { s.released = true }
+func (s *spare) Vacate() {
+	s.released, s.outlived = true, s.outlived || cmp.Or(config.ID(s.caller.Group.ID), s.folder.Cluster).String() != s.held.History
+}
