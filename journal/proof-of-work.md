@@ -13,7 +13,7 @@ There were two roots.
 
 A replica proves that it works, and one clock counts the time without proof. One function chooses the remedy, for `status` and for the test. [The rules](../docs/internals/replication.md#proof-of-work) are in the internals.
 
-`TestEveryStopHasACommand` crosses the faults. With `-pairs` it runs each of 684 pairs in eight kinds of group, and otherwise in one.
+`TestEveryStopHasACommand` crosses the faults. With `-pairs` it runs each of over 1,000 pairs in eight kinds of group, and otherwise in one.
 
 ## What was tried
 
@@ -30,6 +30,10 @@ A replica proves that it works, and one clock counts the time without proof. One
 | A replica cannot vote if its path for entries has stalled | A site that lost large packets was then never invited, though its votes get through and the others need no more. Invitations go by beats, and an operator's start by either. |
 | A replica cannot vote until its beat echoes ours | Every cold start took one beat longer. A new run now has a timeout for that. |
 | The remedy takes the largest set in which none blames another | Two replicas that kept exiting vouched for each other, since neither knew of its own past. Blame that is not returned now excludes a replica. |
+| A replica that does not hear the primary does no work | One cut link then had sound replicas fenced and rebuilt, and a later death needed an operator. One that a working backup could feed now counts as working. The price is that a restart beside the cut can need a command, as in 0.7.0. |
+| Only the primary acts on an operator's start while there is one | If that was the replica left out, nothing started. Its backups now stop following it. |
+| Delete the guard for a primary with unsteady paths | With fences after 60 ms, one seed in 4,000 had a lossy primary fence sound replicas. One that is heard now gets at least a second, which changes nothing at the default of 10 s. |
+| Any disk that lacks something counts against an operator's start | Two laggards that had just taken a checkpoint left only a salvage. Gaps that another voter can fill no longer count. |
 | Let fenced replicas that kept their memory count again | Not built. Spin loses a write: `READMIT_THE_SAME_RUN`. |
 
 The test of pairs also showed two stops that were not known. A cold start was preferred to an election that needed fewer votes, although one replica could not answer. And a candidacy waited up to 9.6 s for the vote of a run that had ended.

@@ -139,12 +139,19 @@ func (c *cluster) awaitStart(without string) {
 
 // The primary keeps its backers, so the group has stopped although it has a primary and every replica answers.
 func TestAStartLeavesOutAReplicaWhoseDiskHangs(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Faults: true, Edges: 1})
-	c.store("before", 1)
-	_, backups := c.roles()
-	c.must(backups[1].Kill(), backups[0].StallDisk(true), backups[1].Start())
-	c.awaitStart(strconv.Itoa(backups[0].Index))
-	c.must(backups[0].StallDisk(false))
-	c.ready()
-	c.expectRecords("t", "before0", "after the start0")
+	for _, role := range []string{"backup", "primary"} {
+		t.Run(role, func(t *testing.T) {
+			c := start(t, local.Options{Replicas: 3, Faults: true, Edges: 1})
+			c.store("before", 1)
+			hung, backups := c.roles()
+			if role == "backup" {
+				hung = backups[0]
+			}
+			c.must(backups[1].Kill(), hung.StallDisk(true), backups[1].Start())
+			c.awaitStart(strconv.Itoa(hung.Index))
+			c.must(hung.StallDisk(false))
+			c.ready()
+			c.expectRecords("t", "before0", "after the start0")
+		})
+	}
 }

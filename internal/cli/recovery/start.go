@@ -189,13 +189,7 @@ func startGroupWithout(ctx context.Context, op *cli.Operator, absent []int, curr
 
 // assumption says what the operator has vouched for.
 func assumption(o admin.Overview, absent []int) string {
-	spare := len(o.Replicas) / 2
-	for _, r := range o.Replicas {
-		if r.KnownToLack() || slices.Contains(absent, r.Index) {
-			spare--
-		}
-	}
-	if spare > 0 {
+	if spare := len(o.Replicas)/2 - len(o.Lacking(absent)); spare > 0 {
 		return fmt.Sprintf("at most %d of the running replicas was put back to an older copy of its disk", spare)
 	}
 	return "none of the running replicas was put back to an older copy of its disk"

@@ -104,7 +104,8 @@ type patient struct {
 		beat vsr.Beat // the peer's latest
 		// The last beat came at. The last that showed another Done came at doneAt, and the last of a member whose disk works at servedAt.
 		at, doneAt, servedAt time.Duration
-		runs                 int // that have begun since servedAt
+		runs                 int    // that have begun since servedAt
+		found                vsr.Op // the log that its run began with, whose replay is no work
 	}
 }
 
@@ -112,14 +113,14 @@ func (m *machine) noteBeat(from int, message vsr.Message) {
 	if beat, ok := message.(*vsr.Beat); ok && m.w.ward != nil {
 		last := &m.heard[from]
 		if beat.Boot == last.beat.Boot && beat.Seq > last.beat.Seq {
-			if last.at = m.w.now; beat.Done != last.beat.Done {
+			if last.at = m.w.now; beat.Done != last.beat.Done && beat.Done > last.found {
 				last.doneAt = m.w.now
 			}
 			if beat.Member && !beat.Stalled {
 				last.servedAt, last.runs = m.w.now, 0
 			}
 		} else if beat.Boot != last.beat.Boot {
-			last.runs++
+			last.runs, last.found = last.runs+1, beat.Head.Op
 		}
 		if beat.Boot != last.beat.Boot || beat.Seq > last.beat.Seq {
 			last.beat = *beat

@@ -20,21 +20,22 @@ var (
 	tracePairs = flag.Bool("trace-pairs", false, "print what happens in each pair of faults")
 )
 
-// A pair is a fault of a minority, which is called the site, and then one of a third replica.
+// A pair is a fault of a minority, which is called the site, and one of a third replica.
 type pair struct {
 	size  int
 	group string // what it has been through
 	site  string
-	leads bool // the primary is in the site
-	early bool // the third fault comes before a fence could
+	leads string // where the primary is: in the site, the third replica, or another
+	when  string // the third fault comes: before the first, early enough that no fence could, or late
 	third string
 	then  string // what becomes of the site afterwards
 }
 
 var (
 	groupKinds  = []string{"plain", "rebuilt", "resized", "split"}
-	siteFaults  = []string{"dead", "cut", "hung", "large", "looping", "slow", "hidden", "deaf", "mute"}
-	thirdFaults = []string{"restart", "power", "dead", "hung", "unreadable", "empty", "looping", "slow", "estranged"}
+	siteFaults  = []string{"dead", "cut", "hung", "large", "looping", "slow", "hidden", "deaf", "mute", "aside"}
+	thirdFaults = []string{"restart", "power", "dead", "hung", "unreadable", "empty", "looping", "slow", "estranged", "large"}
+	leaders     = []string{"other", "site", "third"}
 )
 
 func allPairs() (pairs []pair) {
@@ -42,11 +43,11 @@ func allPairs() (pairs []pair) {
 		for _, site := range siteFaults {
 			for _, third := range thirdFaults {
 				for _, then := range []string{"stays", "returns", "returns-hung"} {
-					if site == "hidden" && size == 3 || then == "returns-hung" && site != "dead" && site != "cut" {
+					if site == "hidden" && size == 3 || third == "large" && (site == "large" || site == "hidden") || then == "returns-hung" && site != "dead" && site != "cut" {
 						continue
 					}
-					for _, early := range []bool{true, false} {
-						pairs = append(pairs, pair{size: size, site: site, early: early, third: third, then: then})
+					for _, when := range []string{"before", "early", "late"} {
+						pairs = append(pairs, pair{size: size, site: site, when: when, third: third, then: then})
 					}
 				}
 			}
@@ -62,10 +63,10 @@ func TestEveryStopHasACommand(t *testing.T) {
 	t.Parallel()
 	kinds := rand.New(rand.NewPCG(1, 2))
 	for _, p := range allPairs() {
-		one := kinds.IntN(2 * len(groupKinds))
-		for i := range 2 * len(groupKinds) {
+		one := kinds.IntN(len(leaders) * len(groupKinds))
+		for i := range len(leaders) * len(groupKinds) {
 			if p := p; *everyPair || i == one {
-				p.group, p.leads = groupKinds[i/2], i%2 == 1
+				p.group, p.leads = groupKinds[i/len(leaders)], leaders[i%len(leaders)]
 				t.Run(p.String(), func(t *testing.T) {
 					t.Parallel()
 					step, err := p.play()
@@ -79,25 +80,32 @@ func TestEveryStopHasACommand(t *testing.T) {
 }
 
 func (p pair) String() string {
-	return fmt.Sprint(p.size, "-", p.group, "-", p.site, map[bool]string{true: "Primary"}[p.leads], "-", map[bool]string{true: "early", false: "late"}[p.early], "-", p.third, "-", p.then)
+	return fmt.Sprint(p.size, "-", p.group, "-", p.leads, "-", p.site, "-", p.when, "-", p.third, "-", p.then)
 }
 
-// siteStores reports whether the site can store entries in the end, and siteVotes whether it can vote.
+// isIdle reports whether the site's fault is a reason for a fence. One that is aside lacks only its links to one replica.
+func (p pair) isIdle() bool { return p.site != "slow" && p.site != "aside" }
+
+// siteStores reports whether the site and the sound replicas can store each other's entries in the end.
 func (p pair) siteStores() bool { return p.then == "returns" || p.then == "stays" && p.site == "slow" }
-func (p pair) siteVotes() bool  { return p.siteStores() || p.then == "stays" && p.site == "large" }
+
+// siteVotes reports whether the site can take part in a start. Votes need no large packets, unless it has the newest log and must pass that on.
+func (p pair) siteVotes() bool {
+	return p.siteStores() || p.then == "stays" && p.site == "large" && (p.leads == "other" || p.when != "before")
+}
 
 // mayNeed returns the most drastic step that the pair may need. Whatever is not listed here must resume by itself.
 func (p pair) mayNeed() vsr.Step {
-	gone := slices.Contains([]string{"dead", "hung", "looping", "estranged"}, p.third)
+	gone := slices.Contains([]string{"dead", "hung", "looping", "estranged", "large"}, p.third)
 	damaged := p.third == "empty" || p.third == "unreadable"
 	restarted := damaged || p.third == "restart" || p.third == "power"
-	fenced := !p.early && p.site != "slow"
+	fenced := p.when == "late" && p.isIdle()
 	switch {
 	case gone && !p.siteStores() && fenced:
 		// No quorum can store entries, so some machine must be mended. Every write since the fence is on all of the others.
 		return vsr.Replace
 	case gone && !p.siteStores(), damaged && !p.siteVotes() && !fenced:
-		// A quorum of disks is out of reach or damaged, and may have had the only copies of a write.
+		// A quorum of disks is damaged or out of reach of the newest log, and may have had the only copies of a write.
 		return vsr.BringBack
 	case gone && (fenced || p.site == "dead" || p.site == "looping" || p.site == "hung"):
 		// The site's runs do not count, and too few are left to admit them. To go on would look, at a later start on
@@ -112,7 +120,7 @@ func (p pair) mayNeed() vsr.Step {
 
 func (p pair) play() (step vsr.Step, err error) {
 	plan := planOf(p.size)
-	if plan.VSR.FenceAfter = linkSilence; p.site == "large" || p.site == "hidden" {
+	if plan.VSR.FenceAfter = linkSilence; p.site == "large" || p.site == "hidden" || p.third == "large" {
 		plan.VSR.FenceAfter = 2 * linkSilence // by when a stalled connection has been replaced
 	}
 	var trace io.Writer
@@ -126,24 +134,29 @@ func (p pair) play() (step vsr.Step, err error) {
 		first.settle()
 		w, fence := first.goThrough(p.group), plan.VSR.FenceAfter
 		lead := w.primary().index
-		if p.leads {
-			lead = (lead + 1) % p.size
-		}
+		lead = (lead + map[string]int{"site": 1, "third": p.size/2 + 1}[p.leads]) % p.size
 		cast := slices.Concat(w.machines[lead:], w.machines[:lead])
 		rest, site := cast[:p.size/2+1], cast[p.size/2+1:]
 		w.churn(50)
-		b := &bench{w: w}
+		b := &bench{w: w, far: rest[0].index}
 		w.network.intercept = b.intercept
-		mendSite := b.strike(p.site, site)
-		if w.commitLargeEntries(fence / 3); !p.early {
-			w.commitLargeEntries(2 * fence)
-			w.expect(w.excuses(site) == (p.site != "slow"), "the site was excused, unless it was only slow")
-		}
 		victims := rest[len(rest)-1:]
 		if p.third == "power" {
 			victims = rest
 		}
-		mendThird := b.strike(p.third, victims)
+		var mendThird func()
+		if p.when == "before" {
+			mendThird = b.strike(p.third, victims)
+			w.commitLargeEntries(fence / 3)
+		}
+		mendSite := b.strike(p.site, site)
+		if w.commitLargeEntries(fence / 3); p.when == "late" {
+			w.commitLargeEntries(2 * fence)
+			w.expect(w.excuses(site) == p.isIdle(), "the site was excused if it could do no work, and not otherwise")
+		}
+		if mendThird == nil {
+			mendThird = b.strike(p.third, victims)
+		}
 		w.commitLargeEntries(fence)
 		if p.then != "stays" {
 			mendSite()
@@ -199,6 +212,7 @@ func (w *World) resumesWithin(d time.Duration) (resumed bool) {
 // A bench has the lasting faults of a group's machines.
 type bench struct {
 	w        *World
+	far      int // the replica that a site is aside from
 	patience time.Duration
 	drops    []*func(from, to int) bool
 	// replaced ends the fault of a machine that an operator replaces.
@@ -243,6 +257,8 @@ func (b *bench) strike(fault string, machines []*machine) func() {
 			return fault == "hidden" && inside(from) != inside(to) && (from == indexes[1] || to == indexes[1])
 		})
 		mend = func() { w.network.site = nil; unhide() }
+	case "aside":
+		mend = b.drop(func(from, to int) bool { return inside(from) && to == b.far || from == b.far && inside(to) })
 	case "deaf":
 		mend = b.drop(func(from, to int) bool { return !inside(from) && inside(to) })
 	case "mute":
@@ -297,6 +313,8 @@ func (b *bench) obeyStatus(most vsr.Step) vsr.Step {
 		if err := w.giveLeave(gone); err != nil {
 			w.failf("the remedy %+v is refused: %v", remedy, err)
 		}
+	case vsr.Reconnect:
+		b.drops, w.network.site = nil, nil
 	case vsr.Replace:
 		for _, i := range named {
 			b.replaced[i]()
@@ -304,9 +322,6 @@ func (b *bench) obeyStatus(most vsr.Step) vsr.Step {
 		}
 	default:
 		for _, i := range named {
-			if b.replaced[i] == nil { // it is the sound end of a bad path
-				i = remedy.Voters.List()[0]
-			}
 			b.replaced[i]()
 		}
 	}

@@ -9,14 +9,23 @@ import (
 )
 
 // Remedy returns the least that an operator must do for the group to commit again.
-func (o Overview) Remedy() vsr.Remedy {
+func (o Overview) Remedy() vsr.Remedy { return vsr.ChooseRemedy(o.reports()) }
+
+func (o Overview) reports() []vsr.Report {
 	reports := make([]vsr.Report, len(o.Replicas))
 	for i, r := range o.Replicas {
 		if r.Absent() || r.Opening {
 			continue
 		}
 		reports[i] = vsr.Report{
-			Answers: true, Serves: o.Primary != nil, Waits: len(r.WaitingFor) > 0, Lacks: r.KnownToLack(), Damaged: r.Damaged, LastNumber: wire.Commit(r.LastNumber),
+			Answers: true, Serves: o.Primary != nil, Waits: len(r.WaitingFor) > 0, Lacks: r.KnownToLack(),
+			Damaged:    r.Damaged && r.KnownToLack(), // a mere copy may yet be confirmed: see DoubtsDisks
+			Inheriting: r.Lineups.Waiting && r.Op > 0, LastNumber: wire.Commit(r.LastNumber),
+		}
+		if r.Whole {
+			reports[i].HoldsAll = wire.Commit(r.Commit)
+		} else if r.LatestFormat < int(wire.Format8) { // release 0.7.0 does not tell a gap from damage
+			reports[i].Damaged = r.KnownToLack()
 		}
 		for _, peer := range r.Hinderers {
 			reports[i].Hinderers |= 1 << peer
@@ -25,7 +34,7 @@ func (o Overview) Remedy() vsr.Remedy {
 			reports[i].Excused |= vsr.Set(wire.Flag(standing.Excused, 1)) << peer
 		}
 	}
-	return vsr.ChooseRemedy(reports)
+	return reports
 }
 
 // advise puts a remedy into words. The command that starts without replicas may be for several groups, so a warning names that.
@@ -37,6 +46,8 @@ func (o Overview) advise(remedy vsr.Remedy) (advice string) {
 		return ""
 	case vsr.StartWithout, vsr.Replace:
 		advice = "start or replace " + ListReplicas(named)
+	case vsr.Reconnect:
+		return fmt.Sprintf("mend the connections between %s and the others, which must carry full-size packets; their logs may say why they fail", ListReplicas(named))
 	case vsr.BringBack:
 		advice = fmt.Sprintf("start %s. At least %d of them must come back with its own disk", ListReplicas(named), remedy.Needed)
 		if len(running) < remedy.Needed {
@@ -58,4 +69,13 @@ func (o Overview) hinders(index int, absent []int) bool {
 	return slices.Contains(own, index) || slices.ContainsFunc(o.Replicas, func(r Replica) bool {
 		return !r.Absent() && !slices.Contains(absent, r.Index) && (slices.Contains(r.Hinderers, index) || slices.Contains(own, r.Index))
 	})
+}
+
+// Lacking returns the replicas that count as bad disks in a start without some: those, and the others whose disks may have lost something.
+func (o Overview) Lacking(absent []int) []int {
+	var named vsr.Set
+	for _, index := range absent {
+		named |= 1 << index
+	}
+	return (named | vsr.BadDisks(o.reports(), (1<<len(o.Replicas)-1)&^named)).List()
 }

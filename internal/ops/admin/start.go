@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,21 +57,17 @@ func (o Overview) CheckStartWithout(absent []int, seen uint64, by string) error 
 	if err := o.checkPresent(absent); err != nil {
 		return err
 	}
-	lacking, newest := slices.Clone(absent), uint64(0)
+	lacking, newest := o.Lacking(absent), uint64(0)
 	for _, r := range o.Replicas {
-		if slices.Contains(absent, r.Index) {
-			continue
-		}
-		if newest = max(newest, r.LastNumber); !r.Absent() && r.KnownToLack() {
-			lacking = append(lacking, r.Index)
+		if !slices.Contains(absent, r.Index) {
+			newest = max(newest, r.LastNumber)
 		}
 	}
-	slices.Sort(lacking)
 	if remedy := o.Remedy(); len(lacking) >= o.majority() && remedy.Step == vsr.Replace {
 		return fmt.Errorf("%s are absent, or have an empty or damaged disk, and this command counts fenced replicas too; instead, %s", ListReplicas(lacking), o.advise(remedy))
 	} else if len(lacking) >= o.majority() {
-		return fmt.Errorf("%s are absent, or have an empty or damaged disk, so every copy of an acknowledged write may be gone; "+
-			"bring one back, or see \"harrowgate salvage\"", ListReplicas(lacking))
+		return fmt.Errorf("%s are absent, or have an empty or damaged disk, so every copy of an acknowledged write may be gone; %s",
+			ListReplicas(lacking), cmp.Or(o.advise(remedy), "see \"harrowgate status\""))
 	}
 	if seen > newest {
 		return fmt.Errorf("%s has seen commit %d, and the newest log of the running replicas ends at %d, so acknowledged writes would be lost; "+
@@ -119,7 +116,7 @@ func (c *Client) StartWithout(ctx context.Context, o Overview, absent []int, pat
 			switch _, err := ask[struct{}](ctx, c.replicas, i, c.Timeout, pathStart, request); {
 			case err == nil:
 				accepted[i] = true
-			case len(accepted) > 0 && strings.Contains(err.Error(), vsr.ErrHasPrimary.Error()):
+			case len(accepted) > 0 && strings.Contains(err.Error(), vsr.ErrHasPrimary.Error()) && c.Status(ctx).Primary != nil:
 				// This one had its leave from an earlier try, so the start did not wait for it to be asked again.
 			default:
 				errs = append(errs, fmt.Errorf("replica %d refused: %w", i, err))

@@ -50,7 +50,8 @@ func (f *fencer) overdue(cfg *Config, c *workClock, fenced, backers Set) Set {
 	if (backers &^ idle).Len() < cfg.quorum() {
 		return 0
 	}
-	return idle &^ fenced
+	// The primary may be why one that is heard stores nothing. It takes up to steadyAfter to learn that, and then hands over.
+	return idle &^ fenced & (idleFor(steadyAfter) | setOf(cfg.Replicas, func(i int) bool { return c.away[i] >= cfg.FenceAfter }))
 }
 
 // heed reports whether a replica's own place in a roster is a fence that is new to it. Its run must then take a new boot id.
@@ -116,7 +117,7 @@ func (r *Replica) watchFences() {
 // needsColdStart reports whether a primary can commit nothing, and only a cold start would let a replica help that awaits admission.
 // Its admission needs a quorum of the others, of which one may have a full disk, or get no entries, or have the whole log to copy.
 func (r *Replica) needsColdStart() bool {
-	if !r.stuck() || !r.HasApplied() || r.diskStalled() {
+	if !r.stuck() || !r.HasApplied() || r.diskStalled() || !r.hasNewestLog() {
 		return false
 	}
 	absent := r.absence().all
@@ -125,5 +126,5 @@ func (r *Replica) needsColdStart() bool {
 		return run.Boot != r.bootOf(i) || !run.Cold && run.Since.Op > r.commit
 	})
 	_, _, damaged := r.electorate()
-	return r.nonVoters()&^absent == 0 && awaitsAdmission&^absent != 0 && damaged < r.cfg.quorum()
+	return !absent.Has(r.cfg.Index) && r.nonVoters()&^absent == 0 && awaitsAdmission&^absent != 0 && damaged < r.cfg.quorum()
 }

@@ -13,8 +13,23 @@ type Report struct {
 	Waits   bool // for some other replica
 	// Lacks says that its disk is known to lack something, and Damaged that a cold start counts it as a bad one.
 	Lacks, Damaged     bool
-	Hinderers, Excused Set // as in Status
-	LastNumber         wire.Commit
+	Inheriting         bool // as in Status
+	Hinderers, Excused Set  // likewise
+	// Its log ends at LastNumber. If it is known to lack nothing, it has the committed log through HoldsAll.
+	LastNumber, HoldsAll wire.Commit
+}
+
+// BadDisks returns those of some voters that count against a start without the other replicas. Gaps that another voter can fill do not,
+// such as those of a replica that has just taken a checkpoint.
+func BadDisks(reports []Report, voters Set) Set {
+	var held wire.Commit
+	for _, i := range voters.List() {
+		held = max(held, reports[i].HoldsAll)
+	}
+	return voters & setOf(len(reports), func(i int) bool {
+		r := &reports[i]
+		return r.Damaged || r.Lacks && (held == 0 || held < r.LastNumber)
+	})
 }
 
 // A Step is what an operator must do for a group, from the least to the most drastic.
@@ -26,6 +41,8 @@ const (
 	Wait Step = iota
 	// StartWithout gives the others leave to start without the replicas.
 	StartWithout
+	// Reconnect mends the paths between the replicas, which run, and the others. No report shows at which end the fault is.
+	Reconnect
 	// Replace gives the replicas empty disks. An operator's start uses no excuse, and would count too many bad disks.
 	Replace
 	// BringBack needs some of the replicas with their own disks.
@@ -53,8 +70,9 @@ func ChooseRemedy(reports []Report) Remedy {
 	excused := setOf(size, func(i int) bool {
 		return voters != 0 && among(func(r Report) bool { return r.Excused.Has(i) }) == voters
 	})
-	awaited, lacking := absent&^excused, among(func(r Report) bool { return r.Lacks || r.Damaged })
-	damaged := among(func(r Report) bool { return r.Damaged }) &^ excused
+	awaited, lacking := absent&^excused, BadDisks(reports, voters)
+	damaged := among(func(r Report) bool { return r.Damaged && !r.Inheriting }) &^ excused
+	parted := awaited &^ faulty(reports) & setOf(size, func(i int) bool { return reports[i].Answers })
 	excess := (awaited | lacking&^excused).Len() - quorum + 1
 	switch {
 	case among(func(r Report) bool { return r.Serves }) != 0:
@@ -63,6 +81,8 @@ func ChooseRemedy(reports []Report) Remedy {
 	case awaited == 0 || voters != 0 && among(func(r Report) bool { return r.Waits }) == 0:
 	case (absent | lacking).Len() < quorum:
 		return Remedy{Step: StartWithout, Replicas: absent, Voters: voters}
+	case parted.Len() >= max(excess, 1):
+		return Remedy{Step: Reconnect, Replicas: parted, Voters: voters}
 	case excess <= 0:
 		return Remedy{Step: Replace, Replicas: awaited, Voters: voters}
 	default:
@@ -73,17 +93,12 @@ func ChooseRemedy(reports []Report) Remedy {
 
 // mostVoters returns the largest set of replicas of which none calls another a hinderer. Of such sets it takes the one with
 // the most whole disks, and then that with the newest log.
-//
-// Two that are out of touch blame each other. One that is blamed without that is at fault: it cannot know that it keeps exiting.
 func mostVoters(reports []Report) (best Set) {
-	var faulty Set
-	for i, r := range reports {
-		faulty |= r.Hinderers & setOf(len(reports), func(other int) bool { return !reports[other].Hinderers.Has(i) })
-	}
+	failing := faulty(reports)
 	var bestMerit []int64
 	for set := Set(1); set < 1<<len(reports); set++ {
 		var whole, newest int64
-		fits := set&faulty == 0
+		fits := set&failing == 0
 		for _, i := range set.List() {
 			r := &reports[i]
 			fits, newest = fits && r.Answers && r.Hinderers&set == 0, max(newest, int64(r.LastNumber))
@@ -94,4 +109,13 @@ func mostVoters(reports []Report) (best Set) {
 		}
 	}
 	return best
+}
+
+// faulty returns the replicas that blame themselves, or are blamed without returning that, as two do that are out of touch.
+// One that keeps exiting cannot know of it.
+func faulty(reports []Report) (s Set) {
+	for i, r := range reports {
+		s |= r.Hinderers & setOf(len(reports), func(other int) bool { return other == i || !reports[other].Hinderers.Has(i) })
+	}
+	return s
 }

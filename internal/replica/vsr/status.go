@@ -53,8 +53,8 @@ type Status struct {
 
 	Head, Synced, Commit, Applied, Checkpoint, Keep Op
 
-	// LastNumber is the highest commit number that its log uses, committed or not.
-	LastNumber wire.Commit
+	// LastNumber is the highest commit number that its log uses, committed or not, and CommitNumber the highest that it knows to be committed.
+	LastNumber, CommitNumber wire.Commit
 
 	Writing time.Duration // how long the running write to the log has taken
 	Unheard time.Duration // how long a backup has had no beat from Primary
@@ -67,7 +67,9 @@ type Status struct {
 	Hinderers Set
 	// Damaged says that a cold start counts its disk as a bad one.
 	Damaged bool
-	Peers   []PeerStatus
+	// Inheriting says that it is a new lineup's replica, and has yet to copy the rest of the earlier one's log.
+	Inheriting bool
+	Peers      []PeerStatus
 	Counts
 }
 
@@ -84,15 +86,19 @@ type PeerStatus struct {
 func (r *Replica) Status() Status {
 	s := Status{
 		View: r.meta.View, Primary: -1, Run: r.boot, Member: r.member(), Counts: r.counts, LastNumber: r.log.head().Last,
-		Head: r.log.head().Op, Synced: r.writer.synced, Commit: r.commit, Applied: r.applier.finished,
+		Inheriting: r.awaitsFork() && r.log.head().Op > 0,
+		Head:       r.log.head().Op, Synced: r.writer.synced, Commit: r.commit, Applied: r.applier.finished,
 		Checkpoint: r.saver.current, Keep: r.meta.Keep, Peers: make([]PeerStatus, r.cfg.Replicas), Excused: r.excuses(),
 	}
 	for i := range s.Peers {
 		p := &r.peers[i]
 		s.Peers[i] = PeerStatus{r.live(i), p.Member, r.digests.differs[i], p.Stalled, p.View, p.Commit, r.work.idle[i], r.work.away[i]}
 	}
-	if s.Hinderers, s.Damaged = r.hinderers(0), !r.countsAsWhole() && !r.awaitsFork(); r.diskStalled() {
+	if s.Hinderers, s.Damaged = r.hinderers(0), !r.countsAsWhole(); r.diskStalled() {
 		s.Hinderers |= 1 << r.cfg.Index
+	}
+	if r.err == nil {
+		s.CommitNumber = r.log.header(r.commit).Last
 	}
 	if r.writer.busy {
 		s.Writing = r.now - r.writer.started
@@ -174,8 +180,12 @@ func (r *Replica) stallReason() (reason string, absent []int) {
 
 // Report returns what ChooseRemedy needs of a replica that answers.
 func (s *Status) Report() Report {
-	return Report{
+	report := Report{
 		Answers: true, Serves: s.State == StateNormal && len(s.Waiting) == 0, Waits: len(s.Waiting) > 0, Lacks: !s.Whole && s.Unchecked == 0,
-		Damaged: s.Damaged, Hinderers: s.Hinderers, Excused: s.Excused, LastNumber: s.LastNumber,
+		Damaged: s.Damaged, Inheriting: s.Inheriting, Hinderers: s.Hinderers, Excused: s.Excused, LastNumber: s.LastNumber,
 	}
+	if s.Whole {
+		report.HoldsAll = s.CommitNumber
+	}
+	return report
 }

@@ -31,7 +31,16 @@ func (r *Replica) working() bool {
 	level := r.mode == leading || r.linked() && !r.complaining() && r.writer.synced >= r.backup.commit
 	resting := r.member() && r.standsAside()
 	stored := r.work.stored != 0 && r.now-r.work.stored < latelyTimeouts*r.timeout()
-	return (level || resting || stored) && !r.diskStalled()
+	return (level || resting || stored || r.stranded()) && !r.diskStalled()
+}
+
+// stranded reports whether only the link to the primary keeps a replica from working: entries would reach it from a member that works,
+// and tryDisk tests its disk. It is needed as soon as that link is mended or another replica leads.
+func (r *Replica) stranded() bool {
+	return r.complaining() && r.cfg.count(func(i int) bool {
+		p := &r.peers[i]
+		return r.isLiveMember(i) && p.Working && !p.Complaining && !p.Leading && !r.paths.from[i].inDoubt(r.now)
+	}) > 0
 }
 
 // watchWork moves the clock.
@@ -56,7 +65,7 @@ func (r *Replica) watchWork() {
 		heard, serving = heard|Set(p.Hears), serving|p.Workers&^live&^self
 		if p.Working && p.Member {
 			serving |= 1 << i
-		} else if p.Working && (p.Far || !p.Proved || p.Done < p.Commit) {
+		} else if p.Working && !p.Complaining && (p.Far || !p.Proved || p.Done < p.Commit) {
 			copying |= 1 << i
 		}
 	}
@@ -83,7 +92,7 @@ func (r *Replica) watchCommits(passed time.Duration) {
 	if r.mode == following {
 		head, commit = r.backup.head, max(commit, r.backup.commit)
 	}
-	if commit != c.commit {
+	if commit > c.commit {
 		c.commit, c.waited = commit, 0
 	} else if head > commit {
 		c.waited += passed
