@@ -28,3 +28,8 @@ A fix needs beats, timeouts and trials that all follow the speed of the links, w
 At 1 Mbit/s `status` said nothing, since no primary lasted long enough to measure a shortage. It now warns when a replica has entered eight views in 15 s, and names the least speed.
 
 **Tests.** `TestBeatsLeaveRoomForEntriesOnTheSlowestSupportedLink` and `TestAPrimaryThatKeepsChangingIsReported` in `internal/replica/vsr`. The simulator's narrow links do not delay beats.
+`TestALargeEntryChangesNoViewThoughBeatsQueueBehindIt` makes them do so, and is expected to fail.
+
+## One-way cuts in a ring
+
+`TestWritesGoOnThoughOneWayCutsMakeARing` is expected to fail too. If packets are cut one way between each pair of sites, no TCP connection joins any two, and no site has a quorum. Replicas would need a transport that works without answers, and to pass each other's votes on. That was not tried.

@@ -17,3 +17,7 @@ Seed 840137330 at `aa791f6d` never commits a command of its own set-up. Sites ar
 ## Mended: an operator's start that the oracle overlooked
 
 `-focus fences,salvage -replay 9567` failed at `4935ae46`: "the group commits nothing, though its log excuses the lost site". An operator's start had opened a view, which ends all excuses, and the power failed before that entry was committed. The group rightly waited. The oracle went by the last committed entry, and now follows such a start too. With only that change, the seed passes at the commit where it failed.
+
+## A write that was given up
+
+`-focus fences,any -replay 930858` fails at `7962dddf`: "write 207 was sent without asking first, and was given up though it never ran". The replicas' wall clocks had been set back 0.3 s before. It was the only such seed in 8,000, and is not traced.

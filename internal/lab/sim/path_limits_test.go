@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"corvale.example/harrowgate/internal/lab/knownbug"
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 // keepsLeading returns an error if a primary keeps its role while the paths of some edges to it alone have a fault.
@@ -75,4 +78,42 @@ func TestNoEdgeIsOutdoneWhileAllHaveLostThePrimaryAlike(t *testing.T) {
 			e.pathFault = nil
 		}
 	})
+}
+
+// See journal/bugs/large-writes-stall-when-every-link-is-slow.md.
+func TestALargeEntryChangesNoViewThoughBeatsQueueBehindIt(t *testing.T) {
+	t.Parallel()
+	var shown error
+	script(t, calmPlan(), func(w *World, _ []*machine) {
+		const rate = 125_000 // bytes a second
+		var free [vsr.MaxReplicas]time.Duration
+		w.network.intercept = func(from, to int, m vsr.Message) bool {
+			if free[from] < w.now+linkSilence {
+				free[from] = max(free[from], w.now) + time.Duration(sizeOf(m))*time.Second/rate
+				w.self.after(free[from]-w.now, func() { w.machines[to].deliver(from, m) })
+			}
+			return true
+		}
+		view := w.primary().node.Status().View
+		w.command(broker.AppendAudit(nil, "operator", 1, make([]byte, 60<<10)))
+		if w.runFor(10 * time.Second); w.machines[0].node.Status().View != view {
+			shown = errors.New("one entry of 60 KiB changed the view")
+		}
+		w.network.intercept = nil
+	})
+	knownbug.Expect(t, shown)
+}
+
+// Each replica is heard by one other, and hears only the third.
+func TestWritesGoOnThoughOneWayCutsMakeARing(t *testing.T) {
+	t.Parallel()
+	var shown error
+	script(t, planOf(3), func(w *World, _ []*machine) {
+		w.network.intercept = func(from, to int, _ vsr.Message) bool { return to != (from+1)%3 }
+		if !w.commitsWithin(stopPatience) {
+			shown = errors.New("nothing was committed")
+		}
+		w.network.intercept = nil
+	})
+	knownbug.Expect(t, shown)
 }
