@@ -43,7 +43,7 @@ func archiveOf(t *testing.T, count int) (objects, archived.List) {
 		_ = stored.Put(w)
 	}
 	label, binding := binder.Bind(volume.Shape{Leaf: 100, Object: 300, Fanout: 6}, stored)
-	list, offering := archived.List{}.Offer(archived.Volume{Label: label}, 0)
+	list, offering := archived.List{}.Offer(archived.Volume{Label: label, Store: "store"}, 0)
 	list, proving := list.Settle(label.Head.Name, true, 0)
 	if err := errors.Join(binding, offering, proving); err != nil {
 		t.Fatal(err)
@@ -115,7 +115,7 @@ func TestDamageIsForgottenOnceItsVolumeIsRelistedInTheSameStore(t *testing.T) {
 	readAt(c, list, 1)
 	anew := old.Label
 	anew.Head.Name = "another"
-	relisted, err := list.Relist(archived.Relisting{Head: old.Head.Name, Last: old.Last, Labels: []volume.Label{anew}}, 0)
+	relisted, err := list.Relist(archived.Relisting{Head: old.Head.Name, Last: old.Last, Store: old.Store, Labels: []volume.Label{anew}}, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
