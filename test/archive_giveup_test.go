@@ -16,6 +16,7 @@ import (
 	"corvale.example/harrowgate/internal/archive/volume"
 	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/archived"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -164,6 +165,39 @@ func TestASinkOfTwoGroupsLosesOnlyTheBlockWithAChangedByte(t *testing.T) {
 	office.commandFails(sink, "--skip-released")
 	office.command(append(sink, "--skip-released"))
 	office.expectRows("SELECT split_part(convert_from(payload, 'UTF8'), ' ', 1) FROM readings", left...)
+}
+
+func TestOnlyTheBlockWithAChangedByteIsGivenUpThoughItsIndexIsLost(t *testing.T) {
+	a := startArchiving(t, t.TempDir)
+	a.outgrowDisks()
+	a.must(a.endBackup(syscall.SIGTERM))
+	middle := len(a.readings) + 20
+	a.write(40) // which the next backup stores in few objects
+	a.endBackup = a.background("backup", "--follow", "--keep", "1s", "--to", a.to)
+	commit := a.commitsOfReadings()[middle]
+	var head string
+	a.eventually("those readings are in the archive", func() error {
+		a.write(archiveMeters)
+		list, _, err := a.Admin.Volumes(a.ctx())
+		if err != nil || list.Local() < commit+100 {
+			return errors.Join(err, errors.New("they are not"))
+		}
+		head = list.Proved()[slices.IndexFunc(list.Proved(), func(v archived.Volume) bool { return v.Commit >= commit })].Head.Name
+		return nil
+	})
+	a.must(a.endBackup(syscall.SIGTERM))
+	commits, block := a.commitsOfReadings(), a.blockOf(commit)
+	a.changeByteOf(block)
+	a.must(os.Remove(filepath.Join(a.to, head)))
+	a.emptyCaches()
+	_, _ = a.verifyBackup(a.to)
+	_, _ = a.tryCommand("archive", "switch", "--from", a.to)
+	spans := a.giveUp(a.to)
+	left := a.outside(spans, commits)
+	if lost := len(a.readings) - len(left); lost == 0 || lost > 5 {
+		t.Fatalf("of %s it gives up %v, which have %d readings", block.Name, spans, lost)
+	}
+	a.expectReadingsOf("meters/ --name billing --skip-released", left)
 }
 
 func TestNothingIsGivenUpThatAReplicaOrAnotherBackupHas(t *testing.T) {

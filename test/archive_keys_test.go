@@ -96,6 +96,11 @@ func TestAReplicasDataOpensNoOtherRecordOfAnEncryptedBackup(t *testing.T) {
 	a.outgrowDisks()
 	west.awaitStandby(a.awaitBackup(a.to, "--key", key))
 	a.expectLocked(a.cluster)
+	ticketKey := filepath.Join(west.Dir, "parent", "authority", "ticket.key") // which 0.7.0 did not copy
+	a.must(os.Rename(ticketKey, ticketKey+".away"))
+	west.commandFails(argv("standby status"), "lacks the ticket key")
+	a.must(os.Rename(ticketKey+".away", ticketKey))
+	west.eventually("it is ready", func() error { _, err := west.tryCommand("standby", "status"); return err })
 	a.must(a.endBackup(syscall.SIGTERM))
 	successors := []*cluster{a.standby(), a.restoreFrom(a.to, "--key", key), west} // the first by a salvage of data/ alone
 

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/salvage"
@@ -29,8 +30,10 @@ func TestAHoledDiskIsSalvagedThoughOlderRecordsAreInTheArchive(t *testing.T) {
 	survivor, backedUp := a.Replicas[2], len(a.readings)
 	a.write(5)
 	a.command(argv("consume alarms/0/ --name alarms --timeout 50s"))
+	beforeAlarm := time.Now().Format(time.RFC3339Nano)
 	a.publish(a.gateways[0], "alarms/0/", "the only alarm")
 	a.write(1)
+	afterAlarm := time.Now().Format(time.RFC3339Nano)
 	for holed := a.status(survivor).Op + 2; a.status(survivor).Checkpoint < holed; {
 		a.write(1)
 	}
@@ -70,6 +73,11 @@ func TestAHoledDiskIsSalvagedThoughOlderRecordsAreInTheArchive(t *testing.T) {
 	a.finishRestore()
 	a.expectReadingsOf("meters/", left)
 	a.commandFails(argv("consume alarms/0/ --name alarms --timeout 50s"), "--skip-released")
+	a.command([]string{"backup", "--to", a.to, "--timeout", "50s"})
+	for _, prefix := range []string{"meters/", "alarms/"} {
+		a.commandFails([]string{"consume", prefix, "--from", a.to}, "--skip-released")
+		a.commandFails([]string{"consume", prefix, "--from", a.to, "--since", beforeAlarm, "--until", afterAlarm}, "--skip-released")
+	}
 	a.background("backup", "--follow", "--keep", "1s", "--to", a.to)
 	a.eventually("the archive is on", func() error { _, err := a.tryCommand("retention", "--archive", a.to); return err })
 	a.write(400)

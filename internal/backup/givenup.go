@@ -9,6 +9,7 @@ import (
 	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/archived"
+	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/logread"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -38,6 +39,62 @@ func (h *holeTeller) take(b Batch) error {
 		return err
 	}
 	return h.give(b)
+}
+
+// standsIn reports whether an entry is an empty one that a salvage has put in the place of a lost one.
+func standsIn(h *vsr.Header) bool { return h.Kind == vsr.KindBatch && h.Numbers == 0 && h.Length == 0 }
+
+// A gapTeller puts such batches among a stretch's. It goes by the entries, since a later state may have forgotten a hole.
+type gapTeller struct {
+	possible bool // the stretch may have a gap, so that every entry must be seen
+	group    int
+	give     func(Batch) error
+
+	previous   vsr.Header
+	lost, told wire.Commit // where the last gap ends, and the last that it has told of or that is too old
+}
+
+// watchGaps returns one for a stretch, of which the state is.
+func (a *Archive) watchGaps(ctx context.Context, s stretch, state *broker.Broker, givenUp bool, give func(Batch) error) (*gapTeller, error) {
+	g, skips := &gapTeller{possible: givenUp, group: s.chain.Group, give: give, previous: vsr.Header{Op: s.from - 1}}, state.Skips()
+	if len(skips) == 0 {
+		return g, nil
+	}
+	for entries, err := range a.Entries(ctx, s.chain, max(s.from-1, s.chain.First)) {
+		if err != nil && !IsDamage(err) {
+			return nil, err
+		}
+		g.possible = g.possible || err != nil || entries[0].Last <= skips[len(skips)-1].From
+		if err == nil && entries[0].Op < s.from {
+			if g.previous = entries[0].Header; standsIn(&g.previous) { // the time may begin within the gap
+				g.lost = g.previous.Last
+			}
+		}
+		break
+	}
+	return g, nil
+}
+
+// pass takes the stretch's next entry. The first dated one after a gap shows whether the gap may reach into the replay's time.
+func (g *gapTeller) pass(h *vsr.Header, dated, inTime bool) error {
+	if h.Op > g.previous.Op+1 || standsIn(h) && h.Last > g.previous.Last {
+		g.lost = h.First() - 1
+	}
+	if g.previous = *h; !dated {
+		return nil
+	} else if !inTime {
+		g.told = max(g.told, g.lost)
+	}
+	return g.tell(g.lost)
+}
+
+// tell tells once of the gap that ends at a commit number.
+func (g *gapTeller) tell(end wire.Commit) error {
+	if !g.possible || end <= g.told {
+		return nil
+	}
+	g.told = end
+	return g.give(Batch{Group: g.group, GivenUp: end})
 }
 
 // entriesPast is Entries, but leaves out those that are given up and that the chain has lost. It gives no entry after an error.

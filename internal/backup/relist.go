@@ -1,13 +1,16 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 
 	"corvale.example/harrowgate/internal/archive/volume"
+	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/archived"
@@ -91,8 +94,10 @@ func (s *survey) supplies(v *archived.Volume) (found []supply) {
 			}
 		}
 	}
+	indexed := map[string]bool{}
 	for _, own := range s.volumes {
 		for _, f := range own.flaws {
+			indexed[f.object] = true
 			if own.Group == v.Group && f.First <= v.Last && v.First <= f.Last {
 				found = append(found, supply{own.Name(), own.Chain, f.First, f.Last, func(ctx context.Context, from, through vsr.Op, take func([]vsr.Entry) error) error {
 					return takeRun(volume.Blocks(&storeSource{ctx: ctx, archive: s.Archive}, own.label, from, through), take)
@@ -100,7 +105,44 @@ func (s *survey) supplies(v *archived.Volume) (found []supply) {
 			}
 		}
 	}
+	for _, name := range s.leftOut {
+		p, _ := catalog.ParsePiece(name)
+		if (p.Prefix == catalog.LogPrefix || p.Prefix == catalog.CopyPrefix) && !indexed[name] && p.Group == v.Group && p.First <= v.Last && v.First <= p.Last {
+			found = append(found, supply{name, p.Chain, p.First, p.Last, func(ctx context.Context, from, through vsr.Op, take func([]vsr.Entry) error) error {
+				return takeRun(s.remains(ctx, name, from, through), take)
+			}})
+		}
+	}
 	return found
+}
+
+// remains gives some entries of a damaged object that no index leads to, block by block. Their own checksums vouch for them.
+func (s *survey) remains(ctx context.Context, name string, from, through vsr.Op) iter.Seq2[[]vsr.Entry, error] {
+	return func(yield func([]vsr.Entry, error) bool) {
+		var each iter.Seq2[[]byte, error]
+		stored, err := s.Store.Get(ctx, name)
+		if err == nil {
+			each, err = bucket.Remains(stored, s.Keys...)
+		}
+		if err != nil {
+			yield(nil, fmt.Errorf("reading %s: %w", name, err))
+			return
+		}
+		for contents, err := range each {
+			var entries []vsr.Entry
+			for contents = bytes.Clone(contents); err == nil && len(contents) > 0; {
+				var e vsr.Entry
+				if e, err = vsr.DecodeEntry(contents); err != nil {
+					err = fmt.Errorf("%w: %w", bucket.ErrDamaged, err)
+				} else if contents = contents[e.Size():]; from <= e.Op && e.Op <= through {
+					entries = append(entries, e)
+				}
+			}
+			if (err != nil || len(entries) > 0) && !yield(entries, err) {
+				return
+			}
+		}
+	}
 }
 
 // takeRun passes over damage as far as the first entries that can be read, and ends at the next damage.

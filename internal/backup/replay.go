@@ -27,6 +27,8 @@ type Batch struct {
 	Records []wire.Record // of which each that has an expiry has Expires set
 	// GivenUp is set in a batch that stands for records which are lost for good. They follow the earlier batches', through this commit number.
 	GivenUp wire.Commit
+	// cutOff is set if the entry's verdicts may have been in later entries that are lost. Those end at this commit number.
+	cutOff wire.Commit
 }
 
 // Records turns consecutive entries into their records of a prefix, whether or not those have been released since.
@@ -66,6 +68,7 @@ type judge struct {
 type unjudged struct {
 	entry  *vsr.Entry
 	writes []wire.Record
+	cutOff wire.Commit // as in Batch
 }
 
 func (j *judge) take(e *vsr.Entry) {
@@ -73,8 +76,13 @@ func (j *judge) take(e *vsr.Entry) {
 	if e.Op > applied {
 		j.state.Apply(*e, nil)
 	}
+	if n := len(j.waiting); n > 0 && (standsIn(&e.Header) || j.waiting[n-1].entry.Op+1 < e.Op) {
+		for i := n - 1; i >= 0 && j.waiting[i].cutOff == 0; i-- {
+			j.waiting[i].cutOff = e.First() - 1
+		}
+	}
 	writes := j.decoder.Decode(nil, e, func(topic []byte) bool { return bytes.HasPrefix(topic, j.prefix) }, j.settle)
-	j.waiting = append(j.waiting, unjudged{e, writes})
+	j.waiting = append(j.waiting, unjudged{entry: e, writes: writes})
 	for e.Op >= applied && len(j.waiting) > 0 {
 		op := j.waiting[0].entry.Op
 		verdicts, _, _ := j.decoder.Pending(op)
@@ -89,6 +97,8 @@ func (j *judge) settle(op vsr.Op, verdicts []byte) {
 		batch := Batch{Entry: u.entry.Header}
 		if u.entry.Op == op {
 			batch.Records = j.decoder.Judge(u.writes, u.entry, verdicts)
+		} else if len(u.writes) > 0 {
+			batch.cutOff = u.cutOff
 		}
 		j.judged = append(j.judged, batch.completed(j.state, u.entry.Last))
 	}
@@ -268,19 +278,21 @@ func (a *Archive) replayStretch(ctx context.Context, s stretch, prefix string, s
 	begun := since.IsZero() // once it has, no record is too old, since the date can fall
 	var undated bool        // records of format 1 have come, and no time since
 	entries := a.Entries(ctx, s.chain, min(s.from, base.Op+1))
+	gaps, err := a.watchGaps(ctx, s, state, len(givenUp) > 0, take)
+	if err != nil {
+		return err
+	}
 	// The state must apply all that follows it. And where the date falls, any entry may be the one that begins or ends the time.
 	if len(givenUp) > 0 {
 		entries = a.entriesPast(ctx, s.chain, min(s.from, base.Op+1), givenUp.Before(base.Op+1))
-	} else if prefix != "" && s.from <= base.Op && (len(s.chain.Rises) <= 1 || since.IsZero() && until.IsZero()) {
+	} else if prefix != "" && !gaps.possible && s.from <= base.Op && (len(s.chain.Rises) <= 1 || since.IsZero() && until.IsZero()) {
 		entries = a.entriesOf(ctx, s.chain, s.from, base.Op, prefix, state)
 	}
-	previous := s.from - 1
 	for batch, err := range Records(state, entries, prefix) {
 		date, dated := s.chain.Leads.Date(&batch.Entry)
-		if len(givenUp) > 0 && batch.Entry.Op > previous+1 && (begun || !dated || !date.Before(since)) {
-			err = take(Batch{Group: s.chain.Group, GivenUp: batch.Entry.First() - 1})
+		if err == nil {
+			err = gaps.pass(&batch.Entry, dated, begun || !date.Before(since))
 		}
-		previous = batch.Entry.Op
 		ended := dated && !until.IsZero() && !date.Before(until)
 		if err == nil && undated && dated && (ended || !begun && !date.Before(since)) {
 			return fmt.Errorf("the records from before %s have no times, since release 0.1.0 stored them; give a later --since, or none and a later --until", date.Format(catalog.TimeLayout))
@@ -291,6 +303,8 @@ func (a *Archive) replayStretch(ctx context.Context, s stretch, prefix string, s
 		begun, batch.Group = !ended && (begun || dated && !date.Before(since)), s.chain.Group
 		if begun && len(batch.Records) > 0 && batch.Entry.Last > s.inherited {
 			err = take(batch)
+		} else if begun {
+			err = gaps.tell(batch.cutOff)
 		}
 		if err != nil || batch.Entry.Op >= s.through {
 			return err

@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -147,12 +148,8 @@ func unpack(box cipher.AEAD, offset int, packed []byte) (contents []byte, err er
 
 // Join returns the contents of all of an object's blocks, of which the first is at an offset, unless they are more than most bytes.
 func Join(key Key, object []byte, offset, most int) ([]byte, error) {
-	box, joined := key.cipher(), make([]byte, 0, len(object))
-	var packed []byte
-	for c := wire.NewCursor(object[offset:]); c.Len() > 0; {
-		at := len(object) - c.Len()
-		packed = append(packed[:0], c.Bytes(int(c.U32()))...)
-		contents, err := unpack(box, at, packed)
+	joined := make([]byte, 0, len(object))
+	for contents, err := range Each(key, object, offset) {
 		if err != nil {
 			return nil, err
 		} else if len(joined)+len(contents) > most {
@@ -161,6 +158,21 @@ func Join(key Key, object []byte, offset, most int) ([]byte, error) {
 		joined = append(joined, contents...)
 	}
 	return joined, nil
+}
+
+// Each gives the contents of each of those blocks, which last until the next. It goes on past one that it cannot open.
+// Without a key, it may give changed contents.
+func Each(key Key, object []byte, offset int) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		box, packed := key.cipher(), []byte(nil)
+		for c := wire.NewCursor(object[offset:]); c.Len() > 0 && !c.Short(); {
+			at := len(object) - c.Len()
+			packed = append(packed[:0], c.Bytes(int(c.U32()))...)
+			if !yield(unpack(box, at, packed)) {
+				return
+			}
+		}
+	}
 }
 
 // A Writer makes one object.

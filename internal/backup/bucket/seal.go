@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"sync"
 
 	"filippo.io/age"
@@ -133,6 +134,15 @@ func unsealBlocks(stored []byte, keys []age.Identity) ([]byte, error) {
 		return nil, err
 	}
 	return blocks.Join(key, stored, offset, MaxObject)
+}
+
+// Remains gives the blocks of an object that has the wrong sum, as blocks.Each does. The caller must check their contents.
+func Remains(stored []byte, keys ...age.Identity) (iter.Seq2[[]byte, error], error) {
+	if len(stored) < headerSize || stored[headerSize-1]&^isEncrypted != isInBlocks {
+		return nil, ErrDamaged
+	}
+	key, offset, err := findBlocks(stored, keys)
+	return blocks.Each(key, stored, offset), err
 }
 
 // findBlocks returns the key of an object's blocks, and the offset of the first.

@@ -189,7 +189,7 @@ func writeArchive(w io.Writer, report salvage.Report) {
 		fmt.Fprintf(w, "The backup LACKS some archived records: %s. A reader of those stops unless the store below has them.\n", report.Unarchived)
 	}
 	for _, store := range report.LockedOut {
-		fmt.Fprintf(w, "Its replicas LACK the keys of some archived records, since the old folder has another ticket key. Once they run, run: harrowgate archive switch --from %s --key FILE\n", cli.ShellWords(store))
+		fmt.Fprintf(w, "Its replicas LACK the keys of some archived records, since the old folder lacks the ticket key that locks them. Once they run, run: harrowgate archive switch --from %s --key FILE\n", cli.ShellWords(store))
 	}
 	for _, s := range report.Archive {
 		fmt.Fprintf(w, "%s of its older records were not copied. Its replicas read them from %s, so keep that.\n", config.Size(s.Bytes).Rounded(), cli.Quote(s.Store))

@@ -87,7 +87,7 @@ It also fails if the copy of the old folder lacks credentials that were issued s
 		var unlisted error
 		parent, err := c.Parent(c.ParentCopy())
 		if err == nil {
-			err = cmp.Or(c.Unfinished(), c.Lacking(), c.CheckAuthority(parent))
+			err = cmp.Or(c.Unfinished(), c.Lacking(), c.CheckAuthority(parent), c.CheckLocks(parent))
 			unlisted = c.CheckRegister(parent)
 		}
 		for _, n := range c.Nodes {

@@ -12,11 +12,13 @@ import (
 	"sync"
 	"time"
 
+	"corvale.example/harrowgate/internal/archive/volume"
 	"corvale.example/harrowgate/internal/backup"
 	"corvale.example/harrowgate/internal/base/dial"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/auditing"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/ops/salvage"
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -245,6 +247,16 @@ func (c *Cluster) ParentCopy() string { return filepath.Join(c.folder.Dir, paren
 func (c *Cluster) CheckAuthority(parent config.Cluster) error {
 	newest := slices.MaxFunc(c.Nodes, func(a, b *Node) int { return a.Through.Compare(b.Through) })
 	return salvage.CheckAuthority(parent, newest.Authorities)
+}
+
+// CheckLocks fails if a promotion would need the store for the keys of the archive, since the old folder's ticket key does not unlock them.
+func (c *Cluster) CheckLocks(parent config.Cluster) error {
+	key, lost := folders.TicketKey(parent)
+	foreign := func(id volume.LockID) bool { return lost != nil || id != key.ArchiveLock().ID() }
+	if slices.ContainsFunc(c.Nodes, func(n *Node) bool { return slices.ContainsFunc(n.Locks, foreign) }) {
+		return fmt.Errorf("%s lacks the ticket key that unlocks the encrypted archive; copy the old cluster's authority/ over the one there", parent.Dir)
+	}
+	return nil
 }
 
 var errUnfinished = errors.New(`a promotion was begun and not finished; run "harrowgate promote" again, or make a new standby`)

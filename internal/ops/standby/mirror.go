@@ -152,6 +152,7 @@ func (m *mirror) publish(trouble string) {
 		}
 		m.pulse.note(s.Through)
 		m.stock.note(m.archive, r.Archiving())
+		s.Locks = r.Archiving().Locks()
 	}
 	m.standing.Store(&s)
 }

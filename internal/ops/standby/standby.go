@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"corvale.example/harrowgate/internal/archive/volume"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/ops/registry"
@@ -83,6 +84,8 @@ type Standing struct {
 	Trouble string    `json:"trouble,omitempty"`
 	// Unarchived says why the backup may not have all the archived records of a replica's state.
 	Unarchived string `json:"unarchived,omitempty"`
+	// Locks are those on the keys of its archived records. There are none before format 8.
+	Locks []volume.LockID `json:"locks,omitempty"`
 	// Still is for how long Through has not changed, by the replica's own clock. Undated says that Through is in that clock's future, and has not been seen to move.
 	Still   time.Duration `json:"-"`
 	Undated bool          `json:"-"`
