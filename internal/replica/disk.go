@@ -40,7 +40,7 @@ func (n *Node) watchDisk() {
 	if check, due := b.BeginCheck(now); due {
 		n.checkDisk(check)
 	}
-	n.vsr.SetRoom(b.BackupRoom())
+	n.vsr.SetRoom(n.backupRoom())
 	n.disk.Economize(n.applied.Full || b.Space(0).IsTight())
 	if b.usedWhenFull == 0 || !n.applied.Full && (n.term == nil || !n.term.full) {
 		b.usedWhenFull = b.Used + b.Unstored
@@ -64,6 +64,16 @@ func (n *Node) watchDisk() {
 	default:
 		n.vsr.Reclaim(n.applied.localFloor())
 	}
+}
+
+// backupRoom lets a backup of a full cluster pass its budget for a reader that waits for it, since that reader may be
+// the one that holds the log. Such a cluster logs little.
+func (n *Node) backupRoom() vsr.Room {
+	room, more := n.budget.BackupRoom(), budget.Reserve(n.config.DiskBudget)/8
+	if room.Left < more && n.applied.Full && !n.budget.Cramped() && n.reads.WaitsForLog() {
+		room.Left = more
+	}
+	return room
 }
 
 func (n *Node) checkDisk(c budget.Check) {

@@ -128,3 +128,20 @@ func TestAFolderStaysWithinAVerySmallBudgetWhileAConsumerCommits(t *testing.T) {
 	}
 	knownbug.Expect(t, shown)
 }
+
+// The reader may be the one that holds the log, and may have named this replica.
+func TestABackupWithoutRoomCatchesUpForAReaderOfAFullDisk(t *testing.T) {
+	l, _ := stoppedConsumer(t, tinyBudget, 0)
+	l.fill()
+	backup := l.nodes[l.backup(1)]
+	backup.config.DiskBudget = backup.Status().DiskUsed
+	l.pass(time.Second)
+	l.useReserve(routineShare)
+	number := l.node.Status().Number
+	expect(t, "the backup stands aside", backup.Status().Number < number, true)
+
+	reader := l.connect(backup)
+	reader.frame((&wire.Fetch{AtLeast: number, MaxBytes: 1}).Append(nil))
+	l.pass(settleTime)
+	expect(t, "the read", reader.records[0].Result, wire.OK)
+}

@@ -7,6 +7,7 @@ package fetches
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"corvale.example/harrowgate/internal/base/vfs"
@@ -101,6 +102,11 @@ func (s *Scheduler) Advance(applied Applied) { s.applied = applied }
 
 // HasReaders reports whether a read waits for a Tick, or one soon may.
 func (s *Scheduler) HasReaders() bool { return len(s.waiting) > 0 || s.host.Now()-s.asked < Patience }
+
+// WaitsForLog reports whether a read needs a commit number that has yet to be applied.
+func (s *Scheduler) WaitsForLog() bool {
+	return slices.ContainsFunc(s.waiting, func(r *read) bool { return r.AtLeast > s.applied.Commit })
+}
 
 // Stats describe a Scheduler.
 type Stats struct {
