@@ -21,3 +21,10 @@ Seed 840137330 at `aa791f6d` never commits a command of its own set-up. Sites ar
 ## A write that was given up
 
 `-focus fences,any -replay 930858` fails at `7962dddf`: "write 207 was sent without asking first, and was given up though it never ran". The replicas' wall clocks had been set back 0.3 s before. It was the only such seed in 8,000, and is not traced.
+
+## Two that may be the harness's
+
+Both fail at `2ddb314e`, and neither is fully traced or mended.
+
+- `-focus fences,any -replay 940898`: "replica 1 was admitted while a quorum of disks was empty". One of the two empty disks had meanwhile been swapped for an old copy, so only one was empty when the group started, from the newest log. Which fault swapped it is not known.
+- `-focus healing,any -replay 940245`: a rebuild never ends. The run kills the spare about every 3 s, and each time it is still applying some 3,000 entries since its checkpoint.
