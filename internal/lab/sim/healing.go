@@ -116,7 +116,7 @@ func (m *machine) noteBeat(from int, message vsr.Message) {
 			if last.at = m.w.now; beat.Done != last.beat.Done && beat.Done > last.found {
 				last.doneAt = m.w.now
 			}
-			if beat.Member && !beat.Stalled {
+			if beat.Member && beat.Working {
 				last.servedAt, last.runs = m.w.now, 0
 			}
 		} else if beat.Boot != last.beat.Boot {
