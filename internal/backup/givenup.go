@@ -41,8 +41,14 @@ func (h *holeTeller) take(b Batch) error {
 	return h.give(b)
 }
 
-// standsIn reports whether an entry is an empty one that a salvage has put in the place of a lost one.
-func standsIn(h *vsr.Header) bool { return h.Kind == vsr.KindBatch && h.Numbers == 0 && h.Length == 0 }
+// StandIn makes the entry that a salvage puts in the place of a lost one. Its body is one byte, and no command.
+// That tells it from a primary's idle entries, since no other has a body and takes no commit number.
+func StandIn(h vsr.Header) vsr.Entry {
+	h.Kind, h.Numbers = vsr.KindBatch, 0
+	return vsr.Seal(h, make([]byte, vsr.HeaderSize+1))
+}
+
+func standsIn(h *vsr.Header) bool { return h.Kind == vsr.KindBatch && h.Numbers == 0 && h.Length > 0 }
 
 // A gapTeller puts such batches among a stretch's. It goes by the entries, since a later state may have forgotten a hole.
 type gapTeller struct {

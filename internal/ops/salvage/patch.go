@@ -10,6 +10,7 @@ import (
 	"sort"
 
 	"corvale.example/harrowgate/internal/archive/volume"
+	"corvale.example/harrowgate/internal/backup"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica"
 	"corvale.example/harrowgate/internal/replica/archived"
@@ -144,10 +145,10 @@ func (p *patch) read(op vsr.Op) ([]vsr.Entry, error) {
 		return nil, refusal(err)
 	}
 	h := p.last
-	h.Last, h.Numbers, h.Kind, p.sum = max(h.Last, at.last), 0, vsr.KindBatch, 0
+	h.Last, p.sum = max(h.Last, at.last), 0
 	p.losses, entries = append(p.losses, archived.Loss{First: op, Last: at.to, After: after, Through: h.Last}), nil
 	for h.Op = op; h.Op <= at.to; h.Op++ {
-		entries = append(entries, vsr.Seal(h, make([]byte, vsr.HeaderSize)))
+		entries = append(entries, backup.StandIn(h))
 	}
 	return entries, nil
 }
@@ -159,6 +160,7 @@ func (p *patch) judgedThrough(lost vsr.Op) (wire.Commit, error) {
 	if n := len(p.losses); n > 0 {
 		judged = p.losses[n-1].Last
 	}
+	spared := p.judgedLater(lost)
 	for op := lost - 1; op > judged; op-- {
 		entries, err := p.original(op, 1)
 		if errors.Is(err, errNoVolume) || err == nil && entries[0].Last <= p.state.Floor() { // it is released or given up
@@ -167,11 +169,29 @@ func (p *patch) judgedThrough(lost vsr.Op) (wire.Commit, error) {
 			return 0, err
 		}
 		decoder.Decode(nil, &entries[0], func([]byte) bool {
-			through = min(through, entries[0].First()-1)
+			if op < spared {
+				through = min(through, entries[0].First()-1)
+			}
 			return false
 		}, func(of vsr.Op, _ []byte) { judged = max(judged, of) })
 	}
 	return through, nil
+}
+
+// judgedLater returns the op from which all entries before a lost one have their verdicts in the intact entries after the hole.
+func (p *patch) judgedLater(lost vsr.Op) vsr.Op {
+	first, last, decoder := lost, vsr.Op(0), p.state.NewDecoder()
+	for op := p.pieceOf(lost).to + 1; last+1 < lost; op++ {
+		if p.pieceOf(op).lost {
+			return lost
+		}
+		entries, err := p.survivor.source.Read(op, 1)
+		if err != nil || len(entries) == 0 {
+			return lost
+		}
+		decoder.Decode(nil, &entries[0], func([]byte) bool { return false }, func(of vsr.Op, _ []byte) { first, last = min(first, of), max(last, of) })
+	}
+	return first
 }
 
 // finish follows the seam. It makes the state the successor's only checkpoint.
