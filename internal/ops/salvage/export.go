@@ -129,7 +129,7 @@ func wentBackAgain(histories []*admin.History, group int, id [16]byte) bool {
 
 // servingGroup returns the group of a map that would serve a record. The writer may have come from a split that the map lacks.
 func servingGroup(m *wire.Map, writer int, r *wire.Record) int {
-	if topic := []byte(r.Topic); writer < m.Count() && (wire.IsAudit(topic) || m.IsCommand(topic)) {
+	if writer < m.Count() && (wire.IsAudit(r.Topic) || m.IsCommand(r.Topic)) {
 		return writer // as in wire.Ownership.Serves
 	}
 	if owner := wire.Owner(m, r.Credential); writer >= m.Count() || m.Writer(owner, r.Commit) == writer {

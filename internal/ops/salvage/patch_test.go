@@ -17,7 +17,7 @@ func TestAPatchKeepsTheRecordsBeforeAHoleIfTheirVerdictsFollowIt(t *testing.T) {
 		for op := vsr.Op(1); op <= 2*hole; op++ {
 			submit := wire.Submit{Nonce: wire.KeyOf("gw"), Since: 1, Window: 1, First: 1, Writes: []wire.Write{{Topic: []byte("t")}}}
 			write := wire.Command{Kind: wire.KindSubmit, Name: []byte("gw"), Body: submit.AppendBody(nil)}
-			buf, numbers := write.Append(make([]byte, vsr.HeaderSize)), int(submit.Numbers())
+			buf, numbers := write.Append(make([]byte, vsr.HeaderSize)), submit.Numbers()
 			if op > lag {
 				verdicts := wire.Command{Kind: wire.KindBroker, Body: binary.LittleEndian.AppendUint32(wire.AppendU64(nil, op-lag), 0)}
 				buf, numbers = verdicts.Append(buf), numbers+1
