@@ -1,10 +1,12 @@
 package test
 
 import (
-	"bytes"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,16 +17,21 @@ import (
 	"corvale.example/harrowgate/internal/replica/healing"
 )
 
-// No name server has the name. The replicas keep its address from an earlier run, and the spare has never dialled it.
+// No name server has the replicas' names. Each replica keeps its peers' addresses from an earlier run, and the spare has never dialled any.
 func TestAReplicaIsRebuiltWhileNoNameCanBeLookedUp(t *testing.T) {
-	const name = "replicas..invalid" // a resolver refuses it without asking anybody
 	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	c.must(c.EachReplica((*local.Replica).Stop))
 	for _, r := range c.Replicas {
-		file := filepath.Join(r.Dir, config.NodeFile)
-		before, after, _ := bytes.Cut([]byte(fileText(file)), []byte("[listen]"))
-		text := append(append(bytes.ReplaceAll(before, []byte("127.0.0.1:"), []byte(name+":")), "[listen]"...), after...)
-		c.must(os.WriteFile(file, text, 0o600), os.WriteFile(filepath.Join(r.Dir, dial.File), []byte(`{"`+name+`":["127.0.0.1"]}`), 0o600))
+		file, kept := filepath.Join(r.Dir, config.NodeFile), map[string][]string{}
+		text, listen, _ := strings.Cut(fileText(file), "[listen]")
+		for _, peer := range c.Replicas {
+			name := fmt.Sprint("r", peer.Index, "..invalid") // a resolver refuses it without asking anybody
+			if text = strings.Replace(text, peer.Peer, strings.Replace(peer.Peer, "127.0.0.1", name, 1), 1); peer != r {
+				kept[name] = []string{"127.0.0.1"}
+			}
+		}
+		addresses, err := json.Marshal(kept)
+		c.must(err, os.WriteFile(file, []byte(text+"[listen]"+listen), 0o600), os.WriteFile(filepath.Join(r.Dir, dial.File), addresses, 0o600))
 	}
 	c.must(c.EachReplica((*local.Replica).Start))
 	c.ready()

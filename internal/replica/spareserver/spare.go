@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -101,7 +102,7 @@ func (s *spare) wait(ctx context.Context) error {
 		return s.answerPrimaries(ctx, peers, func() replicaserver.Progress { return replicaserver.Progress{} })
 	})
 	tasks.Go(func() error {
-		return s.answer(ctx, operators, pki.RoleAdmin, admin.PathCertificate, handle(func(_ pki.Identity, r config.Renewal) (struct{}, error) {
+		return s.answer(ctx, operators, pki.RoleAdmin, admin.PathCertificate, handle(func(_ pki.Identity, _ netip.Addr, r config.Renewal) (struct{}, error) {
 			return struct{}{}, r.GiveTo(own)
 		}))
 	})
@@ -139,7 +140,7 @@ func (s *spare) serve(ctx context.Context, replica config.Replica, run RunFunc) 
 }
 
 func (s *spare) answerPrimaries(ctx context.Context, peers net.Listener, progress func() replicaserver.Progress) error {
-	return s.answer(ctx, peers, pki.RoleReplica, admin.PathSpare, handle(func(from pki.Identity, call admin.SpareCall) (healing.Answer, error) {
+	return s.answer(ctx, peers, pki.RoleReplica, admin.PathSpare, handle(func(from pki.Identity, at netip.Addr, call admin.SpareCall) (healing.Answer, error) {
 		if own := s.folder.Credential.Name; call.Spare != own {
 			return healing.Answer{}, fmt.Errorf("%s answers there", own)
 		} else if call.Group != from.Group.Index || call.Release != nil && call.Release.Group != call.Group || (call.Offer == nil) != (call.Replica == nil) {
@@ -150,9 +151,7 @@ func (s *spare) answerPrimaries(ctx context.Context, peers net.Listener, progres
 		if err := s.checkCaller(from, call.ShutOut); err != nil {
 			return healing.Answer{}, err
 		}
-		for host, addresses := range call.Found {
-			dial.System.Suggest(host, addresses)
-		}
+		learnAddresses(from, at, call)
 		s.offered, s.caller = call.Replica, from
 		made := progress()
 		if made.Full {
@@ -162,6 +161,17 @@ func (s *spare) answerPrimaries(ctx context.Context, peers net.Listener, progres
 		a.Doing, a.Gains, a.Budget = made.Doing, made.Gains, int64(s.folder.DiskBudget)
 		return a, err
 	}))
+}
+
+// learnAddresses lets the spare reach the group of an offer while the name server is down.
+// A primary never dials its own host, so the address that it calls from stands for that.
+func learnAddresses(from pki.Identity, at netip.Addr, call admin.SpareCall) {
+	if index, _ := from.ReplicaIndex(); call.Replica != nil && index < len(call.Replica.Peers) {
+		dial.System.Suggest(config.Host(call.Replica.Peers[index]), []netip.Addr{at})
+	}
+	for host, addresses := range call.Found {
+		dial.System.Suggest(host, addresses)
+	}
 }
 
 // checkCaller refuses one that is known to be revoked, and otherwise keeps what it says of others. The caller holds s.mu.
@@ -195,13 +205,14 @@ func (s *spare) answer(ctx context.Context, l net.Listener, role pki.Role, path 
 	return telemetry.ServeHTTP(ctx, tls.NewListener(l, s.folder.Credential.ServerTLS(role)), mux, func(*http.Request) bool { return true }, s.log)
 }
 
-func handle[In, Out any](do func(from pki.Identity, request In) (Out, error)) http.HandlerFunc {
+func handle[In, Out any](do func(from pki.Identity, at netip.Addr, request In) (Out, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		var in In
 		var out Out
 		from, err := pki.PeerIdentity(*r.TLS)
 		if err = errors.Join(err, json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequestBytes)).Decode(&in)); err == nil {
-			out, err = do(from, in)
+			at, _ := netip.ParseAddrPort(r.RemoteAddr) // of a TCP connection
+			out, err = do(from, at.Addr(), in)
 		}
 		if err != nil {
 			reply(w, http.StatusBadRequest, map[string]string{"error": err.Error()})
