@@ -194,7 +194,7 @@ func (c *cluster) expectToRead(want ...string) {
 	}
 }
 
-// The machines have data from an earlier stay, and the edge has seen a later write.
+// The machines have old copies of the disks, and the edge has seen a later write.
 func TestMovingReplicasAreNotSeatedOnDisksThatLackAWrite(t *testing.T) {
 	m := startRemoval(t, smallCluster)
 	meter := m.client("meter", 1)
@@ -225,6 +225,21 @@ func TestMovingReplicasAreNotSeatedOnDisksThatLackAWrite(t *testing.T) {
 	m.must(m.EachReplica((*local.Replica).Start)) // none of which has been shut out
 	m.publish(meter, "t", "three")
 	m.expectRecords("t", "one", "two", "three")
+}
+
+// The machine that has the replica's disk is only slow to start.
+func TestDataThatAnEarlierStayLeftIsNotTakenForACarriedDisk(t *testing.T) {
+	m := startRemoval(t, smallCluster)
+	left := m.leaveData(false)
+	m.operator.command(argv("move 1 --host 127.0.0.1 --back"))
+	m.must(m.EachReplica((*local.Replica).Kill), m.Edges[0].Kill(), m.Edges[0].Start(), m.Replicas[0].Start())
+	m.copyOver(m.Replicas[1], left)
+	m.startArrival(m.Replicas[1], left)
+	m.eventually("the new machine waits for a source", func() error {
+		out, err := m.operator.tryCommand("status", "--json")
+		return mentions(fmt.Sprint(out, err), listOf("no backup serves"))
+	})
+	m.operator.commandFails(argv("start --disks-are-current --without 2 --timeout 50s"), "only the new machine of replica 1")
 }
 
 // Version 0.7.0 marked neither the stay nor the folder, and the clock that dated the move was ahead of the host's.

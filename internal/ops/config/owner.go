@@ -27,6 +27,8 @@ type Made struct {
 	At      uint64 `json:"at"` // in Unix nanoseconds
 	// Standby says that the folder was made with a StandbyFile. Save sets it.
 	Standby bool `json:"standby,omitempty"`
+	// Follows, in a moving replica's folder, is when the replica reached the machine that it is to leave, or 0 if it has never moved.
+	Follows uint64 `json:"follows,omitempty"`
 	// Site is that of the host to which a replica is sent.
 	Site string `json:"site,omitempty"`
 

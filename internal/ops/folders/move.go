@@ -20,7 +20,11 @@ func MoveReplica(c *config.Cluster, place int, host string, rate config.Size, pe
 	if !pending {
 		next.Former[c.ReplicaName(place)] = c.Replicas[place]
 	}
-	if _, err := remakeReplica(&next, place, host, rate); err != nil {
+	follows := c.MovedAt[c.ReplicaName(place)]
+	if earlier, _ := config.ReadMade(c.ReplicaDir(place), c.ID); pending && earlier.At == follows { // which dates the move that has not happened
+		follows = earlier.Follows
+	}
+	if _, err := remakeReplica(&next, place, host, rate, follows); err != nil {
 		return err
 	}
 	*c = next

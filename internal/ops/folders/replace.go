@@ -28,14 +28,14 @@ func ReplaceReplica(c *config.Cluster, index int, host string) (*pki.Credential,
 	next := *c
 	next.Former = maps.Clone(c.Former)
 	delete(next.Former, c.ReplicaName(index))
-	credential, err := remakeReplica(&next, index, host, 0)
+	credential, err := remakeReplica(&next, index, host, 0, 0)
 	if err == nil {
 		*c = next
 	}
 	return credential, err
 }
 
-func remakeReplica(c *config.Cluster, index int, host string, copyRate config.Size) (*pki.Credential, error) {
+func remakeReplica(c *config.Cluster, index int, host string, copyRate config.Size, follows uint64) (*pki.Credential, error) {
 	authority, err := c.Authority()
 	if err = errors.Join(err, checkSupersedes(*c, index)); err != nil {
 		return nil, err
@@ -55,7 +55,7 @@ func remakeReplica(c *config.Cluster, index int, host string, copyRate config.Si
 	if err != nil {
 		return nil, err
 	}
-	if err := (config.Made{Cluster: c.ID, At: credential.Issued, Site: next.Sites.Of(config.Host(next.Replicas[index].Peer))}).Save(c.ReplicaDir(index)); err != nil {
+	if err := (config.Made{Cluster: c.ID, At: credential.Issued, Follows: follows, Site: next.Sites.Of(config.Host(next.Replicas[index].Peer))}).Save(c.ReplicaDir(index)); err != nil {
 		return nil, err
 	}
 	folder, old := next.ReplicaFile(index), config.Replica{}

@@ -30,7 +30,7 @@ func (s *server) mover(disk moving.Disk, found vsr.Recovered) *moving.Follower {
 	}
 	f := s.newFollower(disk, moving.Move{Since: own.Since, Address: own.Peer}, s.book, s.config.Moved.CopyRate)
 	if f.Dial = s.dialPeerAsFollower; s.onEarlierData() {
-		if f.Leftover = (&moving.Leftover{Head: found.Head}); found.Meta.Whole && s.config.Seat == nil {
+		if f.Leftover = (&moving.Leftover{Head: found.Head}); found.Meta.Whole && s.mayBeCarried() {
 			s.opening.leftover.Store(f.Leftover)
 		}
 	}

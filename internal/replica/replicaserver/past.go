@@ -46,6 +46,13 @@ func (s *server) onEarlierData() bool {
 	return past.IsOfEarlierStay(s.config.DataDir(), s.config.Stay(), settled)
 }
 
+// mayBeCarried reports whether a moving replica's data was current on the machine that it is to leave.
+// What an earlier stay has left here is older than that machine's, so no operator may start from it.
+func (s *server) mayBeCarried() bool {
+	made := s.config.Made
+	return s.config.Seat == nil && made.At != 0 && !past.IsOfEarlierStay(s.config.DataDir(), made.Follows, false)
+}
+
 func (s *server) markOriginal() error {
 	s.past.marking.Lock()
 	defer s.past.marking.Unlock()
