@@ -71,7 +71,7 @@ func (c *Core) Barrier(now time.Duration, done func(reads.Confirmation)) {
 	c.Errand(now, &wire.Command{Kind: wire.KindBarrier}, func(m wire.Message) {
 		if a, ok := m.(*wire.Answer); ok && a.Result != wire.RetryLater {
 			done(reads.Confirmation{
-				Commit: a.Commit, ExpiryClock: a.ExpiryClock, Generation: c.generation(), Map: c.config.Map, Revoked: c.newlyRevoked, Revocations: c.revocations,
+				Commit: a.Commit, LastDiscard: wire.Commit(a.Next), ExpiryClock: a.ExpiryClock, Generation: c.generation(), Map: c.config.Map, Revoked: c.newlyRevoked, Revocations: c.revocations,
 			})
 		} else {
 			done(reads.Confirmation{})

@@ -162,9 +162,9 @@ type Client struct {
 	unfetched bool
 
 	// Its records come from a source that has reached least, the commit number of barrier passed.
-	passed uint64
-	least  wire.Commit
-	began  time.Duration // when it came to need that barrier
+	passed             uint64
+	least, lastDiscard wire.Commit
+	began              time.Duration // when it came to need that barrier
 }
 
 // NewClient returns a client that has yet to ask for anything.

@@ -1,6 +1,7 @@
 package reads
 
 import (
+	"cmp"
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -35,6 +36,8 @@ type proof struct {
 	number uint64
 	sentAt time.Duration
 	commit wire.Commit
+	// lastDiscard is at or above the commit number of every discard through commit.
+	lastDiscard wire.Commit
 
 	void uint64 // the barriers through this one were of a history that is lost
 }
@@ -42,11 +45,12 @@ type proof struct {
 // A Confirmation is the primary's answer to a barrier. It is zero if the barrier did not pass.
 type Confirmation struct {
 	Commit      wire.Commit
-	ExpiryClock uint64    // as in wire.Answer
-	Generation  uint8     // as in Cluster, when the answer came
-	Map         *wire.Map // likewise
-	Revoked     []uint64  // likewise; the next Tick brings them again
-	Revocations uint64    // likewise
+	LastDiscard wire.Commit // 0 if the primary does not say
+	ExpiryClock uint64      // as in wire.Answer
+	Generation  uint8       // as in Cluster, when the answer came
+	Map         *wire.Map   // likewise
+	Revoked     []uint64    // likewise; the next Tick brings them again
+	Revocations uint64      // likewise
 }
 
 // Confirmed gives the answer to the barrier that the host was last asked for.
@@ -62,7 +66,7 @@ func (c *Core) Confirmed(now time.Duration, answer Confirmation) {
 	if commit == 0 || commit < p.knew {
 		p.resume = now + barrierPause
 	} else {
-		p.number, p.sentAt, p.commit = p.asked, p.askedAt, commit
+		p.number, p.sentAt, p.commit, p.lastDiscard = p.asked, p.askedAt, commit, min(cmp.Or(answer.LastDiscard, commit), commit)
 		c.expiry.confirmed(p.number, p.sentAt, answer.ExpiryClock)
 	}
 	p.wanted = false // until a reader finds this one lacking
@@ -96,9 +100,13 @@ func (c *Core) least(r *reader) (commit wire.Commit, known bool) {
 	switch {
 	case client.passed > p.void:
 	case p.number >= client.barrier:
-		client.passed, client.least = p.number, p.commit
+		client.passed, client.least, client.lastDiscard = p.number, p.commit, p.lastDiscard
 	default:
 		return 0, r.Replica != 0 && (c.replicas.CutOff || c.now >= client.began+quorumWait)
+	}
+	// Such a reader has no other source, and a full backup stays behind until somebody has read. A share's replica must also know its holder.
+	if r.Replica != 0 && r.Holder == 0 {
+		return client.lastDiscard, true
 	}
 	return client.least, true
 }

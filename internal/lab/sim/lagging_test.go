@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -166,6 +167,30 @@ func TestABackupThatMissedAHandoverDoesNotCallTheNewViewLost(t *testing.T) {
 			w.put()
 			readOn()
 			w.isolate()
+		})
+	}
+}
+
+// Such a backup takes no entries until space is freed, which may need this very reader.
+func TestAReaderOfABackupThatStandsAsideGetsWhatItHasUnlessADiscardIsNewer(t *testing.T) {
+	t.Parallel()
+	for _, discards := range []bool{false, true} {
+		script(t, calmPlan(), func(w *World, cast []*machine) {
+			small := cast[4]
+			w.shrink(small)
+			w.devices[0].write(topics[1])
+			w.holdLog(smallBudget)
+			w.churn(1000)
+			if discards {
+				w.command(w.oracle.newDeletion(topics[1], true))
+			}
+			f := newFollower(w, 4) // which has no name
+			f.config.Replica = uint8(1 + slices.Index(w.machines, small))
+			f.restart()
+			w.runFor(10 * time.Second)
+			w.expect(f.position > 0 != discards, "it reads the backup's records unless it has missed a discard")
+			f.proc.dead = true
+			w.releaseAll()
 		})
 	}
 }

@@ -30,7 +30,7 @@ const (
 	// KindBarrier, from format 2, has no body and does nothing. Unless its Answer is
 	// RetryLater, that answer's Commit is at or above every write that was acknowledged,
 	// at any edge, before the command was made. No replica's own word can promise that,
-	// since it may have been deposed.
+	// since it may have been deposed. The answer's Next, unless it is 0, is at or above the commit number of every such discard.
 	KindBarrier
 	// KindMQTTExpired, from format 4, asks for an expired MQTT session that has leftovers. The MQTT part of its Answer
 	// is an MQTTExpired, or empty if there is none. Its body is empty, or an earlier answer's, whose positions have been deleted.

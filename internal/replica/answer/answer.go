@@ -118,8 +118,8 @@ func Closed(dst []byte, table *session.Table, key *wire.Key, id wire.SessionID, 
 }
 
 // Barrier appends the answer to a barrier that has this commit number. The expiry clock is 0 before format 5.
-func Barrier(dst []byte, commit wire.Commit, expiryClock uint64) []byte {
-	return (&wire.Answer{Result: wire.OK, Commit: commit, AnswerTail: wire.AnswerTail{ExpiryClock: expiryClock}}).Append(dst)
+func Barrier(dst []byte, commit, lastDiscard wire.Commit, expiryClock uint64) []byte {
+	return (&wire.Answer{Result: wire.OK, Commit: commit, Next: wire.RequestNum(max(lastDiscard, 1)), AnswerTail: wire.AnswerTail{ExpiryClock: expiryClock}}).Append(dst)
 }
 
 // Later appends retry_later for a command that was not decided. For a close, s

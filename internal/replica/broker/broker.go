@@ -207,7 +207,7 @@ func (b *Broker) command(part *Part) {
 	case kind == wire.KindClose:
 		b.close(out)
 	case kind == wire.KindBarrier && b.entry.Format.Has(rule.Barriers):
-		barrier(out, b.entry.At)
+		b.barrier(out)
 	case kind == wire.KindMQTTExpired && b.entry.Format.Has(rule.MQTTSessionExpiry):
 		b.mqttExpired(out)
 	case kind == wire.KindMQTTPositions && b.entry.Format.Has(rule.MQTTPositionListing):

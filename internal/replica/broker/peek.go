@@ -78,7 +78,7 @@ func (b *Broker) peek(dst, commands []byte, leads bool, expiryClock uint64) []by
 		case kind == wire.KindMQTTPositions:
 			b.topicLog.ListMQTTPositions(&dst)
 		case kind == wire.KindBarrier && leads:
-			dst = answer.Barrier(dst, b.entry.Commit, expiryClock)
+			dst = answer.Barrier(dst, b.entry.Commit, b.topicLog.LastDiscard(), expiryClock)
 		case kind == wire.KindBarrier:
 			dst = answer.Later(dst, key, &wire.Submit{}, b.entry.Commit)
 		case kind == wire.KindPosition && b.topicLog.DecodePosition(&p) == nil:

@@ -117,8 +117,8 @@ func (b *Broker) close(out *[]byte) {
 }
 
 // barrier does nothing but use a commit number.
-func barrier(out *[]byte, at wire.Commit) {
+func (b *Broker) barrier(out *[]byte) {
 	if out != nil {
-		*out = answer.Barrier(*out, at, 0)
+		*out = answer.Barrier(*out, b.entry.At, b.topicLog.LastDiscard(), 0)
 	}
 }

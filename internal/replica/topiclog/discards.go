@@ -57,6 +57,9 @@ func (st *State) discard(prefix string) error {
 	return nil
 }
 
+// LastDiscard returns a number at or above that of every command that has discarded or given up records.
+func (st *State) LastDiscard() wire.Commit { return st.release.ledger.lastDiscard }
+
 // noteDiscard returns the moment of a discard whose command has a commit number.
 func (l *ledger) noteDiscard(at wire.Commit) wire.Commit {
 	l.mu.Lock()
