@@ -79,6 +79,12 @@ func (c *Consumer) Flush(ctx context.Context) error {
 	return c.await(ctx, c.merge.Flush, func() (bool, error) { return c.merge.Committed(c.now(), true) })
 }
 
+// MakePosition makes the named position in every group that lacks it, as the first call of Next would, but reads nothing.
+func (c *Consumer) MakePosition(ctx context.Context) error {
+	_, err := c.operate(ctx, consumer.Operation{Op: wire.PositionAdvance}, wire.MaxGroups)
+	return err
+}
+
 // DeletePosition removes the named position, with all its shares and from every group.
 // It then holds back retention no more.
 func (c *Consumer) DeletePosition(ctx context.Context) error {

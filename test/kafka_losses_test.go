@@ -237,6 +237,7 @@ func TestAKafkaGoJobPassesALossThoughItsHostIsNewInEachRun(t *testing.T) {
 	c.command(argv("topics meters/faulty --delete --discard"))
 	job.expect("the first run's code", job.sibling("job@a (github.com/segmentio/kafka-go)").read(0, stood).code, kafka.LossNotice)
 	job.expect("the second run's records", job.sibling("job@b (github.com/segmentio/kafka-go)").read(0, stood).values, "[last]")
+	job.expect("the code on a third host, since that notice has been used", job.sibling("job@c (github.com/segmentio/kafka-go)").read(0, stood).code, kafka.LossNotice)
 }
 
 func TestKcatSkipsNothingAtALossInAPartitionThatItAssignsItself(t *testing.T) {

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 func TestASinkThatHasRunCanBeDividedIntoShares(t *testing.T) {
@@ -45,5 +47,24 @@ func TestASinkThatHasRunCanBeDividedIntoShares(t *testing.T) {
 		if positions := o.positionsIn(group, ""); len(positions) != 4 {
 			t.Errorf("group %d has the positions %+v", group, positions)
 		}
+	}
+}
+
+// The new positions are made after the loss, and must not excuse it.
+func TestDividingASinkHidesNoLoss(t *testing.T) {
+	o := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget}).backOffice()
+	meter := o.client(nameInShare(wire.Share{Count: 2}, ""), 1)
+	o.publish(meter, "t", "stored")
+	o.command(o.sink())
+	o.dropAll(o.publish(meter, "t", "lost").Commit)
+	o.commandFails(o.sink("--share", "0/2"), "--skip-released")
+}
+
+func TestASinkDeletesThePositionThatAnInterruptedDivisionHasLeft(t *testing.T) {
+	o := calmBackOffice(t)
+	o.commandFails([]string{"consume", "--name", "dividing billing", "--exec", "false", "--limit", fmt.Sprint(len(o.store("r", 1)))}, "failed")
+	o.command(o.sink())
+	if positions := o.positionsIn(0, ""); len(positions) != 1 || positions[0].Name != "billing" {
+		t.Errorf("the positions are %+v", positions)
 	}
 }

@@ -7,3 +7,4 @@
 - **What failed:** An end in time alone still gave 2,336 readings twice. They were of the group that had lost nothing.
 - **Cost:** The error comes up to `--timeout` later.
 - **Test:** `TestTheReplayThatASinkAdvisesHasAnEnd`.
+- **Later:** an independent test, by a model, found that a share's replay had every share's records. It now has `--share`: `TestTheReplayThatAShareAdvisesHasNoOtherSharesRecords`. **Still open:** after a discard, the replay has the records that remain among the lost ones. The sink is not told which prefix was discarded.

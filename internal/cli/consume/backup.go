@@ -27,7 +27,7 @@ func (f *follower) printBackup(cmd *cobra.Command, prefix string) (err error) {
 		return errors.New("--from does not give the audit trail; read it from the cluster, or from a restored one")
 	}
 	cmd.Flags().Visit(func(flag *pflag.Flag) {
-		if !slices.Contains([]string{"from", "key", "since", "until", "commits", "limit", "json", "skip-released", "dir"}, flag.Name) {
+		if !slices.Contains([]string{"from", "key", "since", "until", "commits", "share", "limit", "json", "skip-released", "dir"}, flag.Name) {
 			err = fmt.Errorf("--from reads a backup, and does not go with --%s", flag.Name)
 		}
 	})
@@ -39,10 +39,13 @@ func (f *follower) printBackup(cmd *cobra.Command, prefix string) (err error) {
 	if err != nil {
 		return err
 	}
-	out := NewLogPrinter(cmd, f.json, f.limit)
+	if err := f.parseShare(); err != nil {
+		return err
+	}
+	out, share := NewLogPrinter(cmd, f.json, f.limit), wire.Share{Index: uint16(f.cfg.Share.Index), Count: uint16(f.cfg.Share.Count)}
 	take := func(b backup.Batch) error {
 		if b.GivenUp == 0 {
-			b.Records = slices.DeleteFunc(b.Records, func(r wire.Record) bool { return !wanted(b.Group, r.Commit) })
+			b.Records = slices.DeleteFunc(b.Records, func(r wire.Record) bool { return !wanted(b.Group, r.Commit) || !share.Has(r.Credential) })
 			return out.Print(b)
 		}
 		lost := fmt.Errorf("the next records of group %d, through commit %d, were lost from the archive and given up", b.Group, b.GivenUp)

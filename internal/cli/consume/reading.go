@@ -35,10 +35,8 @@ func (r *reading) configure(cmd *cobra.Command, args []string) (err error) {
 	if len(args) > 0 {
 		r.cfg.Prefix = args[0]
 	}
-	if r.share != "" {
-		if r.cfg.Share, err = client.ParseShare(r.share); err != nil {
-			return fmt.Errorf("--share: %w", err)
-		}
+	if err := r.parseShare(); err != nil {
+		return err
 	}
 	r.cfg.OnTrouble = func(err error) {
 		if err == nil {
@@ -56,6 +54,15 @@ func (r *reading) configure(cmd *cobra.Command, args []string) (err error) {
 	}
 	r.cfg.Credential, err = r.CredentialFrom(r.credentialFile, "consume", pki.RoleConsumer, topics...)
 	return err
+}
+
+func (r *reading) parseShare() (err error) {
+	if r.share != "" {
+		if r.cfg.Share, err = client.ParseShare(r.share); err != nil {
+			return fmt.Errorf("--share: %w", err)
+		}
+	}
+	return nil
 }
 
 func adviseSkipping(truncated error) error {

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/spf13/cobra"
 
+	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/cli"
 	"corvale.example/harrowgate/internal/sink/postgres"
 )
@@ -56,7 +57,7 @@ several workers divide the gateways among them.`,
 			case errors.Is(err, postgres.ErrUnrelated):
 				return fmt.Errorf("%w. If this is the right cluster, run this again with --other-cluster, which stores no record twice", err)
 			case hasMissed:
-				return fmt.Errorf("%w. First raise any limit that is dropping them. A backup may have the missing records: %s", adviseSkipping(err), replayCommand(cfg.Consumer.Prefix, missed))
+				return fmt.Errorf("%w. First raise any limit that is dropping them. A backup may have the missing records: %s", adviseSkipping(err), replayCommand(&cfg.Consumer, missed))
 			case err != nil && (!cfg.Follow || cmd.Context().Err() == nil):
 				return err
 			}
@@ -73,8 +74,11 @@ several workers divide the gateways among them.`,
 }
 
 // replayCommand returns the command that prints from a backup what a sink has missed.
-func replayCommand(prefix string, missed *postgres.MissedError) string {
-	command := fmt.Sprintf("harrowgate consume %q --from BACKUP --json", prefix)
+func replayCommand(sink *client.ConsumerConfig, missed *postgres.MissedError) string {
+	command := fmt.Sprintf("harrowgate consume %q --from BACKUP --json", sink.Prefix)
+	if sink.Share.Count != 0 {
+		command += fmt.Sprint(" --share ", sink.Share)
+	}
 	if !missed.Since.IsZero() {
 		command += " --since " + missed.Since.UTC().Format(time.RFC3339Nano)
 	}

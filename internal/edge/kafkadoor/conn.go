@@ -52,7 +52,7 @@ type conn struct {
 	refresh  func() // waits for a new catalog, once in each request
 	client   uint64 // of the present request: see wire.KafkaRequest.Client
 	clientID string // that request's
-	id       uint64 // the whole hash of its lastingID
+	id       uint64 // its whole hash
 	askedAt  time.Time
 	visited  []kafkagroups.Key
 	upload   *upload.Upload // of the present request, if that is large
@@ -165,7 +165,7 @@ func (c *conn) run(ctx context.Context, secure *tls.Conn) error {
 		case c.door.latest.Load().cutOff():
 			err = errCutOff
 		default:
-			c.client, c.clientID, c.id, c.askedAt = kafka.ClientHash(r.ClientID), r.ClientID, xxh3.HashString(lastingID(r.ClientID)), time.Now()
+			c.client, c.clientID, c.id, c.askedAt = kafka.ClientHash(r.ClientID), r.ClientID, xxh3.HashString(r.ClientID), time.Now()
 			c.refresh = sync.OnceFunc(func() { c.door.refresh(ctx) })
 			if r.Key() == kmsg.JoinGroup.Int16() { // its wait must end if the client goes away
 				_ = secure.SetReadDeadline(time.Time{})

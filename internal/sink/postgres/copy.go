@@ -40,6 +40,7 @@ func (s *sink) copyRecords(ctx context.Context, conn *pgx.Conn) error {
 	stored := make(chan client.Cursor, 1)
 	group, running := errgroup.WithContext(ctx)
 	releasing, stop := context.WithCancel(running)
+	group.Go(func() error { s.removeHolder(running, consumer); return nil })
 	group.Go(func() error { return release(releasing, consumer, stored) })
 	group.Go(func() error {
 		defer stop()

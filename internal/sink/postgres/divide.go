@@ -35,23 +35,27 @@ func (p *progress) divide(ctx context.Context, tx pgx.Tx, w watchdog, config cli
 	ctx, cancel := context.WithTimeout(ctx, positionPatience)
 	defer cancel()
 	if err := dividePosition(ctx, config); err != nil {
-		return fmt.Errorf("divide the position %q into %d shares: %w; run this again to finish that", p.name, p.share.Count, err)
+		return fmt.Errorf("divide the position %q into %d shares: %w; run this again to finish that, or start the sink as it was", p.name, p.share.Count, err)
 	}
 	return nil
 }
 
-// dividePosition makes the named position anew. Another holds its records meanwhile.
+// holderOf describes the position that holds a sink's records while its own is made anew.
+func holderOf(sink client.ConsumerConfig) client.ConsumerConfig {
+	sink.Name, sink.Share, sink.Cursor, sink.AllGroups = "dividing "+sink.Name[:min(len(sink.Name), 100)], client.Share{}, nil, true
+	return sink
+}
+
+// dividePosition makes the named position anew.
 func dividePosition(ctx context.Context, shared client.ConsumerConfig) error {
-	shared.AllGroups, shared.SkipReleased = true, true
-	whole := shared
+	shared.AllGroups = true
+	whole, holder := shared, holderOf(shared)
 	whole.Share = client.Share{}
-	holder := whole
-	holder.Name = "dividing " + whole.Name[:min(len(whole.Name), 100)]
-	remove := (*client.Consumer).DeletePosition
+	open, remove := (*client.Consumer).MakePosition, (*client.Consumer).DeletePosition
 	for _, step := range []struct {
 		config client.ConsumerConfig
 		do     func(*client.Consumer, context.Context) error
-	}{{holder, openEverywhere}, {whole, remove}, {shared, openEverywhere}, {holder, remove}} {
+	}{{holder, open}, {whole, remove}, {shared, open}, {holder, remove}} {
 		consumer, err := client.NewConsumer(step.config)
 		if err != nil {
 			return err
@@ -64,12 +68,22 @@ func dividePosition(ctx context.Context, shared client.ConsumerConfig) error {
 	return nil
 }
 
-// openEverywhere returns once every group has the consumer's position.
-func openEverywhere(consumer *client.Consumer, ctx context.Context) error {
-	for served := map[int]bool{}; ; {
-		batch, err := consumer.Next(ctx)
-		if served[batch.ServedBy] = true; err != nil || len(served) >= batch.Groups {
-			return err
-		}
+// removeHolder deletes what an interrupted division has left, once every group has the sink's own position.
+// A division ends the sink's connection, so this runs after each. If it fails, the reading does too, or the next start repeats it.
+func (s *sink) removeHolder(ctx context.Context, own *client.Consumer) {
+	if !s.Follow {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, s.Timeout)
+		defer cancel()
+	}
+	config := holderOf(s.Consumer)
+	config.OnTrouble = func(error) {}
+	holder, err := client.NewConsumer(config)
+	if err != nil {
+		return
+	}
+	defer func() { _ = holder.Close() }()
+	if left, _ := holder.Position(ctx); left != "" && own.MakePosition(ctx) == nil && holder.DeletePosition(ctx) == nil {
+		s.Tell(fmt.Sprintf("deleted the position %q, which an interrupted division into shares had left", config.Name))
 	}
 }
