@@ -81,8 +81,6 @@ func (j Job) Run(ctx context.Context) (*Writer, error) {
 	j.finder.copied = w.Catalog
 	if _, err := w.open(ctx); needsOperator(err) { // before the cluster comes to expect this backup
 		return nil, err
-	} else if bucket.IsFull(err) {
-		_ = w.Tidy(ctx, time.Now()) // which may make room; the next step reports a failure
 	}
 	if !j.Follow {
 		listArchive := func(ctx context.Context) error { _, _, err := w.ListArchive(ctx); return err }

@@ -96,32 +96,6 @@ func (w *Writer) Written() int64 { return w.written.Load() }
 
 // Tidy deletes what is no longer to be kept, and what crashes have left behind.
 func (w *Writer) Tidy(ctx context.Context, now time.Time) error {
-	err := w.tidy(ctx, now)
-	if bucket.IsFull(err) && w.settings.Keep > 0 {
-		if freed, failure := w.makeRoom(ctx, now); freed && failure == nil {
-			return w.tidy(ctx, now)
-		}
-	}
-	return err
-}
-
-// makeRoom is for a store that is too full to take the catalog which would precede the deletions. It deletes some objects that are past their time first.
-// Until a catalog follows, a restore of such a time fails and names the object. It leaves the archive's entries alone, since a hold is checked against the stored catalog.
-func (w *Writer) makeRoom(ctx context.Context, now time.Time) (freed bool, _ error) {
-	all, _, err := w.readOwn(ctx)
-	if err != nil {
-		return false, err
-	}
-	prefixes := []string{catalog.StatePrefix}
-	if !all.HasArchive() && len(all.Holds) == 0 {
-		prefixes = append(prefixes, catalog.PiecePrefixes...)
-	}
-	all.Prune(w.settings.Keep, now)
-	deleted, err := w.deleteGarbage(ctx, all.Keeper(), prefixes)
-	return deleted > 0, err
-}
-
-func (w *Writer) tidy(ctx context.Context, now time.Time) error {
 	t, err := w.open(ctx)
 	if err != nil {
 		return err
@@ -151,22 +125,16 @@ func (w *Writer) tidy(ctx context.Context, now time.Time) error {
 	if err := t.save(ctx); err != nil {
 		return err
 	}
-	_, err = w.deleteGarbage(ctx, keeper, append([]string{catalog.FactsPrefix, catalog.RevokedPrefix, catalog.StatePrefix}, catalog.PiecePrefixes...))
-	return err
-}
-
-func (w *Writer) deleteGarbage(ctx context.Context, keeper catalog.Keeper, prefixes []string) (found int, err error) {
 	deleting, ctx := errgroup.WithContext(ctx)
 	deleting.SetLimit(inFlight)
-	for _, prefix := range prefixes {
+	for _, prefix := range append([]string{catalog.FactsPrefix, catalog.RevokedPrefix, catalog.StatePrefix}, catalog.PiecePrefixes...) {
 		for after, more := "", true; more && err == nil; {
 			after, more, err = w.findGarbage(ctx, keeper, prefix, after, func(name string) {
-				found++
 				deleting.Go(func() error { return w.store.Delete(ctx, name) })
 			})
 		}
 	}
-	return found, errors.Join(deleting.Wait(), err)
+	return errors.Join(deleting.Wait(), err)
 }
 
 // findGarbage stops at a piece that is kept, since millions may follow. It returns where the next garbage can begin.

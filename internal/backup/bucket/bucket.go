@@ -12,7 +12,6 @@ import (
 	"strings"
 
 	"corvale.example/harrowgate/internal/archive/blocks"
-	"corvale.example/harrowgate/internal/base/vfs"
 )
 
 // MaxObject bounds an object's size, stored and unpacked.
@@ -35,12 +34,6 @@ var (
 	// ErrRefused says that a server is there, and asks for the call to be repeated later.
 	ErrRefused = errors.New("the store refuses it for now")
 )
-
-// errFull says that an S3 server has no room for an object.
-var errFull = errors.New("the store is full")
-
-// IsFull reports whether an error says that a store has no room, or that its quota is used up.
-func IsFull(err error) bool { return errors.Is(err, errFull) || vfs.IsNoSpace(err) }
 
 // A Store has objects, whose names are paths with slashes. It is safe for concurrent use.
 //

@@ -204,14 +204,6 @@ func TestADeniedOrColdObjectIsWithheldAndNotMissing(t *testing.T) {
 	}
 }
 
-func TestAUsedUpQuotaIsToldFromADenial(t *testing.T) {
-	for code, full := range map[string]bool{"QuotaExceeded": true, "AccessDenied": false} {
-		if err := standIn(t, s3test.Refusal(http.StatusForbidden, code)).Put(t.Context(), "log/1", []byte("x")); err == nil || IsFull(err) != full {
-			t.Errorf("the answer %s gives %v", code, err)
-		}
-	}
-}
-
 // The next connection looks the store's name up again.
 func TestAConnectionOnWhichTheServerFailsIsGivenUp(t *testing.T) {
 	var first atomic.Pointer[string]

@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"net/url"
 	"os"
-	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -85,9 +84,6 @@ func (s *s3) Put(ctx context.Context, name string, data []byte) error {
 
 // markRefusal adds ErrRefused to the answers with which servers limit their load, or report a clash of two requests.
 func markRefusal(err error) error {
-	if answer := minio.ToErrorResponse(err); answer.StatusCode == http.StatusInsufficientStorage || slices.Contains(fullCodes, answer.Code) {
-		return fmt.Errorf("%w: %w", errFull, err)
-	}
 	switch minio.ToErrorResponse(err).StatusCode {
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusConflict:
 		return fmt.Errorf("%w: %w", ErrRefused, err)
@@ -216,6 +212,3 @@ func (s *s3) Delete(ctx context.Context, name string) error {
 	}
 	return markRefusal(err)
 }
-
-// fullCodes are those with which Ceph, MinIO and Huawei's store refuse an object beyond a quota.
-var fullCodes = []string{"QuotaExceeded", "XMinioAdminBucketQuotaExceeded", "InsufficientStorageSpace"}

@@ -181,11 +181,6 @@ func (c *Catalog) ArchiveOf(plan Plan) (claims archived.Claims) {
 	return claims.With(logged).Before(plan.Chain.Head + 1)
 }
 
-// HasArchive reports whether any state of the backup, or the live one, reads or may read from an archive.
-func (c *Catalog) HasArchive() bool {
-	return len(c.Keeper().claims) > 0 || slices.ContainsFunc(c.Groups, func(g Group) bool { return len(g.Archived) > 0 })
-}
-
 // A Keeper applies the rule to one stored catalog.
 type Keeper struct {
 	*Catalog
