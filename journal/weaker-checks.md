@@ -1,5 +1,54 @@
 # Promises and checks that became weaker
 
+## The fixes of 0.8.0
+
+This is an independent review, by a model that wrote none of the changes from `ed5ed94f` to `6007c972`. It changed no check and no other page. Its verdicts are of that commit.
+
+**Read:** each changed or deleted test, oracle, planted bug and assertion of the models; the guarantees, limits and known issues; the changes to the replicated state.
+**Run:** ten former tests in their old form, three variants of the model, and the replay of 0.7.0's logs. No planted bug, and no test on real processes.
+
+### Checks
+
+| change | verdict |
+|---|---|
+| Beside a fence, the model no longer asserts that passing read errors leave a start possible. | **Weaker.** The old assertion fails under the new rules, partly by design. Its replacement has two excuses, and fails without either. One covers every cold start that invites the last replica, which the code sometimes does. The other assumes that a readmission is never 5 s late, which a pause could break. Neither case was tried on the code. The assertions on lost writes are unchanged. |
+| The test of a full store allowed times that had been deleted. | **Weaker, against a guarantee.** This review missed it, and an independent test found it. The fix is undone, and the test is as it was. |
+| Two expected failures of the sink became a test that requires its stop. | **The stop remains,** with a true message. One real attempt failed. Only the manual states it. |
+| The power cut at a resize's fork comes later. | The old story was wrong: no new replica had the fork yet. At that earlier moment the group still stops, and a start without the lost machine ends that. |
+| The story of an overruled fence drops entries only once the fence is made. | As strict. The old filter now keeps the fence from being made. |
+| The oracles for fences, late writes and healing | Narrow. Each follows a rule of the product, from what it records itself. |
+| A fence without a quorum of backers moved to a unit test. | Lighter: the simulator is no longer relied on to catch it. |
+| The table's model leaves out stranded sessions' replies in format 8. | They must still be true. Other tests say when they must exist. |
+| The frozen sink's trigger sleeps only in a `COPY`. | Sound. The old one also held a statement that needs nothing more from the sink. |
+| Eight other expected failures that were rewritten or replaced | Their old forms pass too, those of the client table in format 8. |
+
+### Promises
+
+P1 to P10 are word for word as they were.
+
+| change | verdict |
+|---|---|
+| Two restores can draw one MQTT packet id. It became a limit. | **Not shown.** The proof needs more restores than ids. A count in the store that both read was not tried. |
+| A C device accepts an edge's expired certificate after a step of its timer of over 50 days. | **Weaker,** for availability. The library's page and the changelog say so, and the page on security does not. |
+| Paho's `subscribe.simple` gets its first command twice, also without an identifier. | A repeat in place of a loss. The limits name only the loss that remains. |
+| The primary lowers a size limit that checkpoints outgrow. | It drops unread records where writes used to stop. The manual and the changelog say so. |
+| A standby needs `standby grow` after a split, and a newer folder after a rotation. | Both are now in the limits. The second is a choice: a key of the standby's own could carry the new authority. |
+| Changed bytes until they are read, fast clocks at `--until`, and a goodbye behind a proxy became limits. | Sound. Each has two runs that look alike, and each was narrowed first. |
+| The row on slow release with millions of topics is gone. | Fixed with tests, and measured with four million gateways, not ten. |
+
+### Format 7
+
+Each change to what a logged command does to the state is behind a rule of format 8, and `TestAReleasesLogsGiveItsState` passes.
+The answers to a barrier and to `KafkaRecognize` fill one more field in every format, and are no part of the state. A label's lock is accepted in any format, and written only in format 8.
+
+### Changed between `4935ae46` and `ed5ed94f`
+
+| change | verdict |
+|---|---|
+| The tests of path tests, fences and Kafka members in format 6 | Sound. A cluster of that format now stops for its upgrade, and a group's position and notice are tested across the stop. |
+| The tests of a door's shortage and smooth outflow | They went with their code. The ration's tests ask more. |
+| The test of a thrifty edge's standing queue | **Lighter.** No replacement bounds the longest wait, and no unit test covers an edge that is thrifty only because it is behind. |
+
 ## The final fixes of 0.7.0
 
 This review is by a model that wrote none of the changes from `78469861` to `8faf7ef8`. It changed no check, and only the sentences that are named below.
