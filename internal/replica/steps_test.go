@@ -13,7 +13,23 @@ import (
 // The records of far more gateways than have a turn hold the log, and everybody else has read theirs.
 func TestAFleetThatHasYetToSubscribeDrainsAFullDisk(t *testing.T) {
 	t.Parallel()
+	l, left := connectFleetToFullDisk(t, false)
+	expect(t, "the gateways", left, nil)
+	l.expectRoom(t)
+}
+
+func TestAFleetGetsIntoAFullDiskThatATopicWithoutReadersHolds(t *testing.T) {
+	t.Parallel()
+	_, left := connectFleetToFullDisk(t, true)
+	knownbug.Expect(t, left)
+}
+
+// connectFleetToFullDisk returns an error if gateways are still shut out after 20 s. Records that nobody reads may come before theirs.
+func connectFleetToFullDisk(t *testing.T, strays bool) (*link, error) {
 	l, billing := stoppedConsumer(t, backlogBudget, 0)
+	if strays {
+		l.writeUnread(KeptLimit(backlogBudget)*5/4, "strays/1")
+	}
 	var fleet []follower
 	var topics []string
 	for i := range 1000 {
@@ -27,9 +43,9 @@ func TestAFleetThatHasYetToSubscribeDrainsAFullDisk(t *testing.T) {
 	l.shrinkBudget(0.72)
 	fleet = fleet[100:] // the others stay offline
 	slices.Reverse(fleet)
-	for round := 0; l.node.applied.Full; round++ {
+	for round := 0; l.node.applied.Full && (len(fleet) > 0 || !strays); round++ {
 		if round == 20 {
-			t.Fatalf("%d gateways have yet to get in", len(fleet))
+			return l, fmt.Errorf("%d gateways have yet to get in", len(fleet))
 		}
 		fleet = slices.DeleteFunc(fleet, func(f follower) bool {
 			return l.node.applied.Full && f.connectMQTT(l) == wire.Registered &&
@@ -37,7 +53,7 @@ func TestAFleetThatHasYetToSubscribeDrainsAFullDisk(t *testing.T) {
 		})
 		l.pass(time.Second)
 	}
-	l.expectRoom(t)
+	return l, nil
 }
 
 // A gateway takes three steps for each command at QoS 2. Its backlog is a little too large to be kept, billing has read
@@ -131,10 +147,23 @@ func TestAFolderStaysWithinAVerySmallBudgetWhileAConsumerCommits(t *testing.T) {
 
 // The reader may be the one that holds the log, and may have named this replica.
 func TestABackupWithoutRoomCatchesUpForAReaderOfAFullDisk(t *testing.T) {
+	expect(t, "the read", readAtFullBackup(t, func(l *link, backup int) { l.nodes[backup].config.DiskBudget = l.nodes[backup].Status().DiskUsed }), wire.OK)
+}
+
+func TestABackupWithAFullFileSystemServesAReaderOfAFullDisk(t *testing.T) {
+	var shown error
+	if result := readAtFullBackup(t, func(l *link, backup int) { l.disks[backup].free = 0 }); result != wire.OK {
+		shown = fmt.Errorf("the read was answered %v", result)
+	}
+	knownbug.Expect(t, shown)
+}
+
+// readAtFullBackup fills the disks, leaves one backup no room at all, and reads the end of the log there.
+func readAtFullBackup(t *testing.T, cramp func(l *link, backup int)) wire.Result {
 	l, _ := stoppedConsumer(t, tinyBudget, 0)
 	l.fill()
 	backup := l.nodes[l.backup(1)]
-	backup.config.DiskBudget = backup.Status().DiskUsed
+	cramp(l, l.backup(1))
 	l.pass(time.Second)
 	l.useReserve(routineShare)
 	number := l.node.Status().Number
@@ -143,5 +172,5 @@ func TestABackupWithoutRoomCatchesUpForAReaderOfAFullDisk(t *testing.T) {
 	reader := l.connect(backup)
 	reader.frame((&wire.Fetch{AtLeast: number, MaxBytes: 1}).Append(nil))
 	l.pass(settleTime)
-	expect(t, "the read", reader.records[0].Result, wire.OK)
+	return reader.records[0].Result
 }
