@@ -72,7 +72,7 @@ func TestALimitOnDialsThinsEveryListener(t *testing.T) {
 	}
 	var limit atomic.Int64
 	go a.Serve(t.Context(), l, new(tls.Config), nil)
-	go a.Thin(t.Context(), nil, limit.Load)
+	go a.Thin(t.Context(), nil, func() (int64, bool) { return limit.Load(), false })
 	awaitRun := func(answered bool) {
 		for inARow, end := 0, time.Now().Add(time.Minute); inARow < 10; inARow++ {
 			if time.Now().After(end) {

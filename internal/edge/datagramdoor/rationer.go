@@ -22,11 +22,15 @@ type Links interface {
 	Probe()
 }
 
+// Dials returns how many the edge has answered so far, and the segments that their handshakes have delivered and repeated.
+type Dials func() (count, delivered, repeated uint64)
+
 // A rationer drives package ration for a door.
 type rationer struct {
 	ration ration.Ration
 	// These are the gauges'.
 	limit, dialLimit atomic.Int64
+	dialsOverflowed  atomic.Bool
 
 	sent, refusals atomic.Uint64    // as for ration.Gauge.Tick
 	full           atomic.Uint64    // rises while replies wait for the interface
@@ -34,6 +38,7 @@ type rationer struct {
 
 	// These belong to the door's ticks.
 	links        Links
+	dials        Dials
 	gauges       ration.Gauges
 	seenRefusals uint64
 	answers      ration.Packets // of all desks
@@ -43,15 +48,24 @@ type rationer struct {
 	pacer ration.Pacer
 }
 
-func (r *rationer) start(links Links) {
-	r.links, r.gauges, r.watch = links, ration.NewGauges(r), steady.NewStopwatch()
+func (r *rationer) start(links Links, dials Dials) {
+	r.links, r.dials, r.watch = links, dials, steady.NewStopwatch()
+	r.gauges = ration.NewGauges(r, func() (p ration.Packets) {
+		_, p.Passed, p.Lost = dials()
+		return p
+	})
 }
 
-// tick takes the number of replies that wait for the interface, and how many of those are answers to writes. dials is the count of all that the edge has answered.
-func (r *rationer) tick(replies, answers int, dials uint64) {
+// tick takes the number of replies that wait for the interface, and how many of those are answers to writes.
+func (r *rationer) tick(replies, answers int) {
+	dials, _, _ := r.dials()
 	now, refusals := r.watch.Elapsed(), r.refusals.Load()
-	if r.gauges.Tick(now, r.sent.Load(), dials, refusals) {
+	ofReplies, ofDials := r.gauges.Tick(now, r.sent.Load(), dials, refusals)
+	if ofReplies {
 		r.ration.Overflowed()
+	}
+	if ofDials {
+		r.dialsOverflowed.Store(true)
 	}
 	limit := r.gauges.Replies.Limit()
 	r.dialLimit.Store(int64(r.gauges.DialLimit()))
@@ -107,13 +121,15 @@ func (r *rationer) Links() map[string]ration.Packets {
 }
 
 // DialLimit returns how many dials a second leave the servers' streams their room, or 0 for any number.
-func (d *Door) DialLimit() int64 { return d.rationer.dialLimit.Load() }
+// It also reports whether the interface has lost many packets since the last call.
+func (d *Door) DialLimit() (limit int64, overflowed bool) {
+	return d.rationer.dialLimit.Load(), d.rationer.dialsOverflowed.Swap(false)
+}
 
 // tick gives every group's core the ration, and does the desks' ticks.
 func (d *Door) tick() {
 	r := &d.rationer
-	replies, answers := d.refused.waiting()
-	r.tick(replies, answers, d.Dials())
+	r.tick(d.refused.waiting())
 	all := r.claimants // of the last tick, since each group has a lock of its own
 	r.claimants, r.answers = ration.Claimants{}, ration.Packets{}
 	for _, c := range d.counters() {

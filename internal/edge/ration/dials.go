@@ -12,17 +12,15 @@ type Gauges struct {
 	dials   *Gauge
 }
 
-// NewGauges returns gauges that have no limits yet.
-func NewGauges(m Machine) Gauges {
+// NewGauges returns gauges that have no limits yet. handshakes returns the segments that all handshakes so far have delivered and repeated.
+func NewGauges(m Machine, handshakes func() Packets) Gauges {
 	shared := &sharedLinks{Machine: m}
-	return Gauges{NewGauge(shared), NewGauge(dialSigns{shared})}
+	return Gauges{NewGauge(shared), &Gauge{signs: signs{machine: dialSigns{shared, handshakes}, ofDials: true}}}
 }
 
-// Tick is Gauge.Tick, and also takes the count of dials that have been answered.
-func (g Gauges) Tick(now time.Duration, sent, dials, refusals uint64) (overflowed bool) {
-	overflowed = g.Replies.Tick(now, sent, refusals)
-	g.dials.Tick(now, dials*packetsPerDial, refusals)
-	return overflowed
+// Tick is Gauge.Tick, and also takes the count of dials that have been answered. It reports which gauge has found a heavy loss.
+func (g Gauges) Tick(now time.Duration, sent, dials, refusals uint64) (ofReplies, ofDials bool) {
+	return g.Replies.Tick(now, sent, refusals), g.dials.Tick(now, dials*packetsPerDial, refusals)
 }
 
 // Probes is Gauge.Probes.
@@ -44,9 +42,11 @@ func (s *sharedLinks) Links() map[string]Packets {
 	return s.last
 }
 
-type dialSigns struct{ *sharedLinks }
+type dialSigns struct {
+	*sharedLinks
+	handshakes func() Packets
+}
 
 func (s dialSigns) Links() map[string]Packets { return s.last }
 
-// Answers has none, since an edge does not learn which of a handshake's packets were missed.
-func (dialSigns) Answers() Packets { return Packets{} }
+func (s dialSigns) Answers() Packets { return s.handshakes() }

@@ -35,7 +35,7 @@ var kinds = []string{"refuses", "drops", "loses"}
 
 func newWire(kind string, capacity, demand float64) *wire {
 	w := &wire{kind: kind, capacity: capacity, demand: demand, random: rand.New(rand.NewPCG(1, 2)), links: map[string]Packets{}}
-	w.gauges = NewGauges(w)
+	w.gauges = NewGauges(w, w.Answers)
 	w.gauge = w.gauges.Replies
 	w.run(5 * time.Second)
 	return w
@@ -204,6 +204,16 @@ func TestDialsAreKeptWithinWhatTheInterfaceCarries(t *testing.T) {
 		w.run(5 * time.Second)
 		if offered, through := w.run(10 * time.Second); offered > 1.05*w.capacity || through < 0.75*w.capacity {
 			t.Errorf("an interface that %s beyond %.0f was offered %.0f, and carried %.0f", kind, w.capacity, offered, through)
+		}
+	}
+}
+
+func TestLossyPathsLeaveNoDialUnanswered(t *testing.T) {
+	for _, loss := range []float64{0.01, 0.02, 0.04} {
+		w := newWire("loses", 1e6, 1)
+		w.gauge, w.sent, w.foreign, w.demand = w.gauges.dials, 0, loss, 150*packetsPerDial
+		if offered, _ := w.run(30 * time.Second); offered < 0.999*w.demand {
+			t.Errorf("with a loss of %v, %.0f of 150 dials were answered", loss, offered/packetsPerDial)
 		}
 	}
 }

@@ -55,6 +55,10 @@ type sample struct {
 
 type signs struct {
 	machine Machine
+	// ofDials says that the packets are those of dials. The links' repeats then count only in a stall, or for knownFor after
+	// handshakes have missed packets too. And under a limit all signs count at any rate, since few dials succeed in a heavy loss.
+	ofDials     bool
+	provedUntil time.Duration
 
 	// The sample under way.
 	began          time.Duration
@@ -87,7 +91,7 @@ func (s *signs) tick(now time.Duration, sent, refusals uint64, usual float64, li
 		return m, false
 	}
 	m.rate = float64(sent-s.sent) / m.length.Seconds()
-	busy := m.rate >= busyRate
+	busy := m.rate >= busyRate || s.ofDials && limited
 	if busy && m.rate > s.recent*waryGrowth {
 		s.beWary(now)
 	}
@@ -108,12 +112,15 @@ func (s *signs) tick(now time.Duration, sent, refusals uint64, usual float64, li
 	m.waiting = float64(m.answers.Passed+m.answers.Lost) < float64(sent-s.sent)/2
 	s.answers, m.missed = answers, s.missed.share() >= missedShare
 	m.through, m.stalled, m.disowned = m.rate, s.links.stalled(), disowned
+	if m.missed {
+		s.provedUntil = now + knownFor
+	}
 	switch {
 	case s.refused > 0:
 		m.loss, s.explainedUntil = heavyLoss*float64(s.refused)/float64((s.ticks+1)/2), now+explainedFor
 	case dropped > 0 && busy:
 		m.loss, m.through, s.explainedUntil = dropped, m.rate*(1-dropped), now+explainedFor
-	case repeated:
+	case repeated && (m.stalled || now < s.provedUntil || !s.ofDials):
 		m.loss, m.lag = s.links.loss(now, limited), repeatLag
 	}
 	if m.loss > 0 {
