@@ -9,7 +9,6 @@ import (
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/ops/config"
-	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 func TestKafkaGoWithAnIDOfItsOwnIsToldOfALossBelowTheEarliestOffset(t *testing.T) {
@@ -28,12 +27,11 @@ func TestKafkaGoWithAnIDOfItsOwnIsToldOfALossBelowTheEarliestOffset(t *testing.T
 }
 
 // See journal/bugs/truncated-though-nothing-missed.md.
-func TestAKafkaPartitionIsToldOfNoLossInATopicThatTwoGatewaysWrite(t *testing.T) {
+func TestAKafkaPartitionIsToldOfNoLossOfAnother(t *testing.T) {
 	slow.Skip(t)
 	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
 	c.addKafkaTopic(2)
-	c.publish(c.client(nameInShare(wire.Share{Count: 2}, ""), 1), "meters/1", "read")
-	gone := c.publish(c.client(nameInShare(wire.Share{Index: 1, Count: 2}, ""), 1), "meters/1", "gone").Commit
+	gone := c.publish(c.client("meter", 1), "meters/1", "gone").Commit
 	c.dropAll(gone)
 	job := c.kafkaPeer("job").awaitTopic(0, 2)
 	var shown error
