@@ -11,7 +11,7 @@
 - **Tests:** `TestABackupCatchesUpThoughItsPeersKeepVeryLittleLog` and `TestAPeerKeepsTheLogWhileABackupLoadsItsCheckpoint` in `internal/lab/sim`.
 - **Second fix:** If the writes during one transfer exceed the peer's free budget, it must replace the checkpoint itself. It now sends the rest from memory. That alone only let five transfers finish in vain.
   Fetching ahead had also stopped after one large entry, and the backup had asked for another checkpoint as soon as the entries in its memory filled its disk. It now stores and trims them in turn. `TestABackupCatchesUpThoughItsPeersHaveNoRoomToKeepItsCheckpoint` shows this.
-- **Still open:** Memory is bounded too: 32 MiB of entries, and a checkpoint of 256 MiB. Beyond that the backup stays behind until the writes ease. It could write those entries to its own disk instead, which has not been tried.
+- **Still open:** Memory is bounded too: 32 MiB of entries, and a checkpoint of 256 MiB. Beyond that the backup stays behind until the writes ease. It could write those entries to its own disk instead, which has not been tried. That would gain only the room of a checkpoint or two: the peers have as large a budget, and could not keep those entries.
   `TestABackupCatchesUpThoughNobodyHasRoomForTheWritesDuringATransfer` is expected to fail.
 - **Also seen:** A first form of that story delayed each piece by 300 ms, and failed with any budget. Answers that take 225 ms longer than beats count as a queue, so the pieces shrink to their least size, which is 2 kB outside the simulator.
 - **Cost:** Released log can stay on the sending peer until 30 s after the backup last made progress.

@@ -30,3 +30,9 @@ Both fail at `2ddb314e`, and neither is fully traced or mended.
 - `-focus healing,any -replay 940245`: a rebuild never ends. The run kills the spare about every 3 s, and each time it is still applying some 3,000 entries since its checkpoint.
 
 `-focus healing,any -replay 940913` fails there too: a gateway's registrations are refused 35 times, and its writes wait for good, while every replica is normal. It is not traced.
+
+## Others
+
+- `-focus archive,salvage,split -replay 153` failed at `c0b148e3`: a view went without a replica that no entry excused. It passes on later code, perhaps only because its run has shifted, and was not traced.
+- `-focus giving-up,salvage -replay 443`: a successor answers `damaged`. The model seems to give up intact objects, and to prune them before a disk copy's hold.
+- `-focus full-disk,archive -replay 900130` never commits a command of its set-up, as 840137330 did.
