@@ -20,7 +20,7 @@ A replica proves that it works, and one clock counts the time without proof. One
 | design | outcome |
 |---|---|
 | Count whole disks among the unexcused only, for an unreadable log | Unsafe by itself. A readmission that cannot commit ends the excuse of a disk that has given up its files, and passing errors then need a salvage. Spin shows it with `READMIT_WITHOUT_QUORUM`. |
-| The same, with readmission only under a working quorum | Spin found one more way: the readmission reaches only the excused replica. So a cold start now disregards the log of an excused replica that could not vote. The model holds in 2.5 million states, but for a readmission that arrives seconds after its primary's end, which the 5 s of retries rule out. |
+| The same, with readmission only under a working quorum | Spin found one more way: the readmission reaches only the excused replica. So a cold start now disregards the log of an excused replica that could not vote. The model holds in 2.5 million states, but for a readmission that arrives seconds after its primary's end, which the 5 s of retries exclude only if nobody is paused for that long. The model also does not check this for a cold start that invites the last replica. Either case could end in a stop, not a loss, and neither has been tried on the code. |
 | A replica is level if it has the last commit that it knows of | One that hears nothing was level for ever. It must also hear its primary. |
 | Copying always makes the clock stand still, and never puts it back | A replica that waited for room now and then added up its pauses, and was rebuilt while it gained. That is now so only after three runs that never rejoined. |
 | Jobs of the log writer that take a second in all | With syncs of 5 s, each job shrank to one entry. The time is now for the bytes, beside the sync. |

@@ -26,7 +26,7 @@ Seed 840137330 at `aa791f6d` never commits a command of its own set-up. Sites ar
 
 Both fail at `2ddb314e`, and neither is fully traced or mended.
 
-- `-focus fences,any -replay 940898`: "replica 1 was admitted while a quorum of disks was empty". One of the two empty disks had meanwhile been swapped for an old copy, so only one was empty when the group started, from the newest log. Which fault swapped it is not known.
+- `-focus fences,any -replay 940898`: "replica 1 was admitted while a quorum of disks was empty". One of the two empty disks had meanwhile been swapped for an old copy, so only one was empty when the group started, from the newest log. The trace shows the swap when that replica's lost site returns, so two of the harness's faults overlap.
 - `-focus healing,any -replay 940245`: a rebuild never ends. The run kills the spare about every 3 s, and each time it is still applying some 3,000 entries since its checkpoint.
 
 `-focus healing,any -replay 940913` fails there too: a gateway's registrations are refused 35 times, and its writes wait for good, while every replica is normal. It is not traced.

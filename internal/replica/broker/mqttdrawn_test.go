@@ -1,8 +1,10 @@
 package broker
 
 import (
+	"fmt"
 	"testing"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -26,6 +28,26 @@ func TestACredentialsCountOfPacketIDsOutlastsItsMQTTSessions(t *testing.T) {
 	if e := p.dial(t, "billing", persistent).log(wire.Registered); e.Drawn < visits+wire.MaxMQTTOutgoing {
 		t.Errorf("after a salvage the count is %d, which the lost history may have passed", e.Drawn)
 	}
+}
+
+// Some two of so many histories meet by chance. Two that knew of each other need never.
+func TestNoTwoRestoresOfOneCopyDrawTheSamePacketID(t *testing.T) {
+	var shown error
+	counts := map[uint64]bool{}
+	for history := 0; history < 1000 && shown == nil; history++ {
+		p := mqttPrimary(4)
+		p.head.Format = uint8(wire.Format8)
+		e := p.dial(t, "billing", persistent).log(wire.Registered)
+		e.run(e.next(wire.MQTTCommand{Sends: true, MQTTOutbox: wire.MQTTOutbox{Revision: 1, Drawn: 500}}), wire.OK, 0)
+		p.head.Last += 1000
+		p.commitEntry(AppendBeginHistory(nil, wire.KeyOf(fmt.Sprint(history)), [16]byte{1}, p.entry.Commit))
+		drawn := p.dial(t, "billing", persistent).log(wire.Registered).Drawn
+		if counts[drawn] {
+			shown = fmt.Errorf("restore %d goes on from %d, as an earlier one did", history, drawn)
+		}
+		counts[drawn] = true
+	}
+	knownbug.Expect(t, shown)
 }
 
 func TestAfterFormat7HistoriesOfOneCopyDrawDifferentPacketIDs(t *testing.T) {
