@@ -36,6 +36,8 @@ P1 to P10 are word for word as they were.
 | Changed bytes until they are read, fast clocks at `--until`, and a goodbye behind a proxy became limits. | Sound. Each has two runs that look alike, and each was narrowed first. |
 | The row on slow release with millions of topics is gone. | Fixed with tests, and measured with four million gateways, not ten. |
 
+One more test changed after this review. An older folder now learns of a resize from a running edge, so its salvage has five replicas. `TestASalvageTakesDataFromEitherSideOfAResize` now stops the edge in that case, and has a new case in which it runs.
+
 The packet ids and the sink's stop have since gone back to the known issues. The limits now name Paho's repeat, and the page on security the C library's exception.
 
 ### Format 7

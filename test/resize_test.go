@@ -226,7 +226,8 @@ func TestGroupsOfOneClusterMayDifferInSize(t *testing.T) {
 }
 
 func TestASalvageTakesDataFromEitherSideOfAResize(t *testing.T) {
-	for name, want := range map[string][]string{"old data": {"before"}, "new data": {"before", "after"}, "new data and an old folder": {"before", "after"}} {
+	both := []string{"before", "after"}
+	for name, want := range map[string][]string{"old data": {"before"}, "new data": both, "new data and an old folder": both, "new data and an old folder that an edge tells": both} {
 		t.Run(name, func(t *testing.T) {
 			c := start(t, local.Options{Replicas: 3, Edges: 1})
 			operator, data, meter, size := c.copyWithAuthority(), c.Replicas[1].Data, c.client("meter", 1), 3
@@ -242,6 +243,10 @@ func TestASalvageTakesDataFromEitherSideOfAResize(t *testing.T) {
 			}
 			if !strings.Contains(name, "folder") {
 				operator, size = c, 5
+			} else if strings.Contains(name, "edge") {
+				size = 5
+			} else {
+				c.must(c.Edges[0].Kill())
 			}
 			dir := filepath.Join(t.TempDir(), "successor")
 			operator.command([]string{"salvage", "1", "--data", data, "--out", dir})

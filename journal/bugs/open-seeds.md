@@ -29,10 +29,11 @@ Both fail at `2ddb314e`, and neither is fully traced or mended.
 - `-focus fences,any -replay 940898`: "replica 1 was admitted while a quorum of disks was empty". One of the two empty disks had meanwhile been swapped for an old copy, so only one was empty when the group started, from the newest log. The trace shows the swap when that replica's lost site returns, so two of the harness's faults overlap.
 - `-focus healing,any -replay 940245`: a rebuild never ends. The run kills the spare about every 3 s, and each time it is still applying some 3,000 entries since its checkpoint.
 
-`-focus healing,any -replay 940913` fails there too: a gateway's registrations are refused 35 times, and its writes wait for good, while every replica is normal. It is not traced.
+`-focus healing,any -replay 940913` fails there too: a gateway's writes are put off 35 times, while every replica is normal. It stores 16 in two minutes, and has 17 left. The run's checkpoints take 11 KiB each of a budget of 48, so its disks are probably always nearly full.
 
 ## Others
 
 - `-focus archive,salvage,split -replay 153` failed at `c0b148e3`: a view went without a replica that no entry excused. It passes on later code, perhaps only because its run has shifted, and was not traced.
 - `-focus giving-up,salvage -replay 443`: a successor answers `damaged`. The model seems to give up intact objects, and to prune them before a disk copy's hold.
 - `-focus full-disk,archive -replay 900130` never commits a command of its set-up, as 840137330 did.
+- At `e0860c38`, seed 2023258 has a reader that stands still for 10 s, and seed 2037726 a gateway that does not register in 10 s. Neither is traced.
