@@ -241,11 +241,12 @@ func TestASalvageTakesDataFromEitherSideOfAResize(t *testing.T) {
 			if name != "old data" {
 				data = c.Replicas[1].Data
 			}
-			if !strings.Contains(name, "folder") {
+			switch {
+			case !strings.Contains(name, "folder"):
 				operator, size = c, 5
-			} else if strings.Contains(name, "edge") {
+			case strings.Contains(name, "edge"):
 				size = 5
-			} else {
+			default:
 				c.must(c.Edges[0].Kill())
 			}
 			dir := filepath.Join(t.TempDir(), "successor")
