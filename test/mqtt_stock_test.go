@@ -120,6 +120,7 @@ func TestTheOperatorIsToldWhatASubscriberInMQTT311HasMissed(t *testing.T) {
 
 func TestInMQTT311MosquittoPubReportsNoSuccessWithoutARefusedLine(t *testing.T) {
 	c := startCalm(t, oneSmallGroup)
+	c.giveEdge("--mqtt-skip-refused")
 	link := c.newMQTTLink(c.issue("gw", pki.RoleGateway))
 	for _, qos := range []string{"1", "2"} {
 		lines := filepath.Join(t.TempDir(), "lines")

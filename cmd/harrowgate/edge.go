@@ -8,6 +8,7 @@ import (
 	"corvale.example/harrowgate/internal/base/procs"
 	"corvale.example/harrowgate/internal/cli"
 	"corvale.example/harrowgate/internal/edge/edgeserver"
+	"corvale.example/harrowgate/internal/edge/mqttconn"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/standby"
 )
@@ -30,6 +31,9 @@ be stopped at any time: its clients move to another.`,
 		Example: "  harrowgate edge --dir /var/lib/harrowgate/edge-0",
 	}
 	most := cmd.Flags().Uint("max-connections", 0, "most client connections (default what the open-file limit allows)")
+	var leniency mqttconn.Leniency
+	cmd.Flags().BoolVar(&leniency.SkipRefused, "mqtt-skip-refused", false, "in MQTT 3.1.1, serve the messages behind a refused one, though their acknowledgements can hide the refusal")
+	cmd.Flags().BoolVar(&leniency.EvictSubscribers, "mqtt-evict-subscribers", false, "let a gateway's 17th persistent MQTT session end an earlier one that has subscriptions")
 	return cli.AsNode(cmd, func(dir string, log *slog.Logger) error {
 		edge, err := config.LoadEdge(dir)
 		if err == nil {
@@ -44,7 +48,7 @@ be stopped at any time: its clients move to another.`,
 		if err != nil {
 			return err
 		}
-		options := edgeserver.Options{Logger: cli.NodeLogger(log, edge.Credential), MaxConnections: int(*most)}
+		options := edgeserver.Options{Logger: cli.NodeLogger(log, edge.Credential), MaxConnections: int(*most), MQTT: leniency}
 		if err := adjust(edge, &options); err != nil {
 			return err
 		}

@@ -22,4 +22,14 @@ It was built for 0.8.0, and undone. The stock Paho meter that sends one refused 
 
 A bounded hold was not built. A program without a timeout is misled when it ends, so it is no fix. A meter with a shorter timeout sends its next reading meanwhile, and from then on counts as one that does not wait, so each of its acknowledgements comes a reading late.
 
-The bug stays open. The two programs send the same packets, and MQTT 3.1.1 has no third answer.
+## No acknowledgement passes a refusal
+
+No answer serves both programs. Each sends the refused message and one more, waits without a timeout for that one's PUBACK, and reconnects at a close. If the PUBACK ever comes, the first reports success. If it never does, the second sends no other reading. So the choice is between a wrong answer and a stop.
+
+The edge now stops the client, as the standard has it (MQTT-3.3.5-2, and MQTT-4.6.0-2 for the order). What the earlier attempt lacked was a way out for a meter in the field. The operator now has one at the edge: `--mqtt-skip-refused` gives all the behaviour above, and the messages that the meter has kept are then stored.
+
+- The connection still lasts 2 s after a refused repeat, so that a stuck gateway can be sent the command that mends it.
+- Later messages are not stored either, since each reconnection would store them again. For the same reason, a connection's first message shares no command with one on another topic: the cluster may refuse it.
+- **Not chosen:** Holding back only the newest acknowledgement still misleads a program that empties its spool up to each PUBACK. A key in `node.toml` would keep 0.7.0 from reading that file.
+- **Cost:** By default one bad message stops a device's messages at QoS 1 and 2. A connection that begins with a burst on several topics takes one more commit.
+- **Tests:** `TestInMQTT311NoAcknowledgementOnAnotherTopicHidesARefusal` in `test`, `TestInMQTT311NothingBehindARefusalIsAcknowledgedOrStored` and `TestInMQTT311JustTheMessagesBeforeARefusalAreAcknowledged`. The tests of the earlier fixes run with the flag.

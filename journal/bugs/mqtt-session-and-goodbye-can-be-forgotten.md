@@ -16,4 +16,13 @@
 
 It was built for 0.8.0, and undone. A device with a new identifier at each start was refused from its seventeenth start on, and would have stored no reading for up to 7 days. Forgetting an extra session costs less: its client is told that no session is present, and one with unfinished messages or tags is never forgotten.
 
-Two narrower rules were considered, and not built. Sparing a session whose client has returned since a newer one came would shut out a gateway with two such programs. A shorter Session Expiry Interval would not be true, since the session ends when a seventeenth comes, and not after a time. The bug stays open.
+Two narrower rules were considered, and not built. Sparing a session whose client has returned since a newer one came would shut out a gateway with two such programs. A shorter Session Expiry Interval would not be true, since the session ends when a seventeenth comes, and not after a time.
+
+## Refusing only for a session that has something to lose
+
+In format 8 (`MQTTSubscribersKept`) an extra session with subscriptions stays for 7 days like the first eight, and the seventeenth CONNECT is refused. A session without subscriptions, packet ids or tags has no state, so it still gives way. A device that makes up identifiers and only publishes is therefore never shut out.
+
+One that also subscribes is, and no rule can spare it: 17 programs that return look the same. Its operator can start the edges with `--mqtt-evict-subscribers`. So the choice is a flag of the CONNECT, which also lets earlier logs of format 8 replay as they ran.
+
+- **Cost:** Without that flag, such a device is refused from its seventeenth start in a week.
+- **Tests:** `TestNoMQTTSessionWithASubscriptionIsForgottenForAnother` in `test`, and `TestAfterFormat7ASeventeenthMQTTSessionEndsNoneThatHasSubscriptions`.

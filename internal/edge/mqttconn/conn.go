@@ -78,12 +78,22 @@ type Config struct {
 	Refusal *mqtt.Error
 	// Room is shared by all of an edge's connections.
 	Room *Room
+	Leniency
 	// Priority is the credential's.
 	Priority bool
 	// ReadAll, if set, reports after Closed whether the other end of the socket had read every Effects.Write before it closed.
 	ReadAll func() bool
 	// PushedOut tells the host to call GiveWay. It is called from any goroutine, and must not wait.
 	PushedOut func()
+}
+
+// Leniency is what an edge's operator allows, to let in devices that would be stuck. Each can hide a loss, so each
+// is off by default. See journal/bugs/mqtt-311-bad-message-blocks-client.md and mqtt-session-and-goodbye-can-be-forgotten.md.
+type Leniency struct {
+	// SkipRefused serves the messages that follow a refused one in MQTT 3.1.1.
+	SkipRefused bool
+	// EvictSubscribers lets a gateway's new persistent session end an extra one that has subscriptions.
+	EvictSubscribers bool
 }
 
 // Effects is what the host must do, in this order. It may keep all that is in it.

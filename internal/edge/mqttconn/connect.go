@@ -64,7 +64,7 @@ func (c *Conn) setExpiry(p *mqtt.Packet) {
 func (c *Conn) register(defers bool) {
 	part := wire.MQTTCommand{Client: c.client, Clean: c.clean, Persistent: c.persistent, Expiry: c.expiry, Defers: defers}
 	if c.persistent {
-		part.Label = c.label
+		part.Label, part.Keeps = c.label, c.config.Gateway && !c.config.EvictSubscribers
 	}
 	if c.watched {
 		part.Lease, part.Will = c.config.Lease, c.will
@@ -107,9 +107,10 @@ func (c *Conn) connected(a *wire.Answer) {
 		c.abort(errOvertaken)
 		return
 	case a.Result == wire.Refused:
-		c.abort(mqtt.Errorf(mqtt.OverQuota, "%q has %d sessions that are in use or too many wills that wait, or the cluster has as many of either as it may; give this client a credential of its own. "+
+		c.abort(mqtt.Errorf(mqtt.OverQuota, "%q has %d clients connected, %d persistent sessions or too many wills that wait, or the cluster has as many sessions or wills as it may; "+
+			"have this client keep its identifier, or give it a credential of its own. "+
 			"Or its will is beyond the limit on topics or on retained messages",
-			c.config.Name, wire.MaxMQTTClients))
+			c.config.Name, wire.MaxMQTTClients, 2*wire.MaxMQTTClients))
 		return
 	case a.Result != wire.Registered || found.Decode(a.MQTT) != nil:
 		c.abort(mqtt.Errorf(mqtt.Unavailable, "another connection of this client may be newer; connect again"))

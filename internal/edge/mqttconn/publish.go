@@ -45,6 +45,7 @@ type message struct {
 	id      uint16
 	qos     uint8
 	again   bool        // an earlier connection may have had it
+	first   bool        // of this connection's at QoS 1 or 2
 	topic   uint64      // a hash of that, at QoS 1 or 2
 	tag     uint64      // see tagProperty; 0 if it has none
 	refusal *mqtt.Error // it is not written, and keeps its place only for its acknowledgement
@@ -72,11 +73,13 @@ func (pub *publisher) publish(p *mqtt.Packet) *mqtt.Error {
 	m := message{id: p.ID, qos: p.QoS}
 	switch {
 	case m.qos == 0:
+	case pub.barred:
+		return nil
 	case p.Dup && m.id == pub.newestID && pub.heldBack != nil:
 		return nil // the client has tired of waiting for that
 	default:
 		m.again = p.Dup || !pub.published || pub.refusesAt != 0 // MQTT.js repeats a message without DUP
-		pub.published, m.topic = true, xxh3.Hash(p.Topic)
+		m.first, pub.published, m.topic = !pub.published, true, xxh3.Hash(p.Topic)
 		pub.noteNewest(m.id, m.topic)
 	}
 	if why := pub.takeContent(&m, p); why != nil {
@@ -273,7 +276,7 @@ func (pub *publisher) takeMessages(released []uint16) []message {
 		if m.heldID() != 0 {
 			held++
 		}
-		if m.heldID() != 0 && held > room || n > 0 && bytes+m.size() > wire.MaxPayload {
+		if m.heldID() != 0 && held > room || n > 0 && (bytes+m.size() > wire.MaxPayload || pub.awaitsVerdict(m, pub.waiting[:n])) {
 			break
 		}
 		bytes += m.size()
@@ -340,7 +343,8 @@ func (pub *publisher) acknowledge(m *message) {
 	switch {
 	case m.refusal != nil && !pub.canRefuse(m):
 		if m.qos > 0 {
-			pub.leaveUnanswered(m) // its command may have stored later messages
+			pub.leaveUnanswered(m)
+			pub.silence() // its command may have stored later messages
 		}
 		if !m.again {
 			pub.dropUnacknowledged()
@@ -352,10 +356,10 @@ func (pub *publisher) acknowledge(m *message) {
 	case m.qos == 2:
 		pub.held = append(pub.held, m.held())
 	}
-	switch m.qos {
-	case 1:
+	switch {
+	case m.qos == 1:
 		pub.complete(mqtt.PubAck, m.id, m.refusal)
-	case 2:
+	case m.qos == 2 && !pub.silenced:
 		pub.out.Write = pub.writer.Ack(pub.out.Write, mqtt.PubRec, m.id, m.refusal)
 	}
 }

@@ -8,10 +8,11 @@ import (
 	"corvale.example/harrowgate/internal/proto/mqtt"
 )
 
-// MQTT 3.1.1 can refuse a message only by closing the connection. Its client then sends that message first on every
-// connection, and would never have a later one stored. So a refused message that may be a repeat is only left unanswered.
+// MQTT 3.1.1 can refuse a message only by closing the connection, and its client then sends that message first on every
+// connection. Acknowledgements come in order, so a program may take one for all before it. Therefore no later message is
+// acknowledged, or stored. If the refused one may be a repeat the connection lasts a little longer, so that the gateway gets its commands.
 //
-// Later messages are stored. But acknowledgements come in order, and mosquitto_pub takes the last for all the lines of its topic.
+// With SkipRefused later messages are stored. mosquitto_pub takes the last acknowledgement for all the lines of its topic.
 // So if the newest message has a refused one's topic, its PUBACK or PUBCOMP is held back until another message follows it. The connection
 // stays open meanwhile, since the client would send that message again on its next.
 // The same goes for every topic once the client has had two messages in flight beside the refused ones. Until then other
@@ -25,6 +26,8 @@ const maxRefusedTopics = 64
 
 type unanswered struct {
 	published   bool          // a message at QoS 1 or 2 has come
+	barred      bool          // it takes no more of those, since one is refused
+	silenced    bool          // nor does it acknowledge any that it has taken
 	overlaps    bool          // a newer message has come before one that was stored was complete
 	refusesAt   time.Duration // 0 unless a message has been left unanswered
 	newestID    uint16        // of the client's last message at QoS 1 or 2, or 0 if that is complete or left unanswered
@@ -47,7 +50,24 @@ func (pub *publisher) noteRelease(id uint16) {
 	}
 }
 
+// silence follows a refusal by the cluster, before which later messages may have been taken.
+func (pub *publisher) silence() {
+	if pub.silenced = pub.barred; pub.silenced {
+		pub.dropUnacknowledged()
+	}
+}
+
+// awaitsVerdict reports whether a message must stay out of a command that has the connection's first, on another topic.
+// The cluster may refuse that one on every connection, and would store this one again each time.
+func (pub *publisher) awaitsVerdict(m *message, taken []message) bool {
+	if m.qos == 0 || pub.canRefuse(m) || pub.config.SkipRefused {
+		return false
+	}
+	return slices.ContainsFunc(taken, func(other message) bool { return other.first && other.topic != m.topic })
+}
+
 func (pub *publisher) leaveUnanswered(m *message) {
+	pub.barred = !pub.config.SkipRefused
 	if m.id == pub.newestID {
 		pub.newestID = 0
 	}
@@ -59,9 +79,12 @@ func (pub *publisher) leaveUnanswered(m *message) {
 
 // complete sends a PUBACK or a PUBCOMP, or holds it back.
 func (pub *publisher) complete(ack mqtt.Type, id uint16, refusal *mqtt.Error) {
+	if pub.silenced {
+		return
+	}
 	pub.overlaps = pub.overlaps || id != pub.newestID && pub.newestID != 0
 	sameTopic := len(pub.refusedTopics) > 0 && (pub.newestTopic == 0 || slices.Contains(pub.refusedTopics, pub.newestTopic))
-	if id == pub.newestID && (sameTopic || pub.overlaps && pub.refusesAt != 0) {
+	if id == pub.newestID && !pub.barred && (sameTopic || pub.overlaps && pub.refusesAt != 0) {
 		pub.heldBack = pub.writer.Ack(nil, ack, id, refusal)
 		return
 	}
@@ -73,5 +96,5 @@ func (pub *publisher) complete(ack mqtt.Type, id uint16, refusal *mqtt.Error) {
 
 // closesToRefuse reports whether the time has come to close the connection for a message that is left unanswered.
 func (pub *publisher) closesToRefuse() bool {
-	return pub.refusesAt != 0 && pub.newestID == 0 && pub.wakeAt(pub.refusesAt)
+	return pub.refusesAt != 0 && (pub.newestID == 0 || pub.barred) && pub.wakeAt(pub.refusesAt)
 }

@@ -14,8 +14,52 @@ func (r *rig) badMessage(id uint16) []byte {
 	return r.Publish(nil, 1, id, "own/t", make([]byte, wire.MaxPayload+1))
 }
 
-func TestAMessageThatMQTT311CannotRefuseKeepsNoLaterOneOut(t *testing.T) {
+func skippingRig(t *testing.T) *rig {
 	r := connectedRig(t, mqtt.V311, wire.MQTTSession{})
+	r.config.SkipRefused = true
+	return r
+}
+
+func TestInMQTT311NothingBehindARefusalIsAcknowledgedOrStored(t *testing.T) {
+	for _, qos := range []uint8{1, 2} {
+		for _, topic := range []string{"forbidden", "own/invalid\t", "own/beyond-the-limit"} {
+			r := connectedRig(t, mqtt.V311, wire.MQTTSession{})
+			r.send(mqttclient.MarkRepeat(r.Publish(nil, qos, 1, topic, nil)), r.Publish(nil, qos, 2, "own/other", nil), r.Publish(nil, qos, 3, "own/other", nil))
+			if r.submit != nil {
+				if last := r.submit.Writes[len(r.submit.Writes)-1]; string(last.Topic) != topic {
+					t.Fatalf("behind %q at QoS %d, a message on %s is stored", topic, qos, last.Topic)
+				}
+				r.answer(&wire.Answer{Result: wire.OK, Replies: []wire.Reply{{Result: wire.Refused}}})
+			}
+			if r.send(r.Publish(nil, qos, 4, "own/other", nil)); r.submit != nil || r.hungUp {
+				t.Fatalf("behind %q at QoS %d, a later message is stored, or there is no time for commands", topic, qos)
+			}
+			r.send(r.Publish(nil, 0, 0, "own/unconfirmed", nil))
+			r.commit()
+			r.now += refusalDelay
+			if r.poll(); !r.hungUp {
+				t.Errorf("after %q at QoS %d the connection goes on", topic, qos)
+			}
+			r.expect("")
+		}
+	}
+}
+
+func TestInMQTT311JustTheMessagesBeforeARefusalAreAcknowledged(t *testing.T) {
+	r := connectedRig(t, mqtt.V311, wire.MQTTSession{})
+	r.send(r.message(1, 1), mqttclient.MarkRepeat(r.badMessage(2)), r.message(1, 3))
+	r.commit()
+	r.expect("puback 1")
+
+	r = connectedRig(t, mqtt.V311, wire.MQTTSession{})
+	r.send(r.message(1, 1), r.message(1, 2), r.message(2, 3), r.message(1, 4), r.message(1, 5))
+	stored := wire.Reply{Result: wire.Applied}
+	r.answer(&wire.Answer{Result: wire.OK, Replies: []wire.Reply{stored, {Result: wire.Refused}, stored, stored, stored}})
+	r.expect("puback 1")
+}
+
+func TestAMessageThatMQTT311CannotRefuseKeepsNoLaterOneOut(t *testing.T) {
+	r := skippingRig(t)
 	r.send(r.Publish(nil, 1, 1, "own/a\t", nil), r.message(1, 2))
 	r.commit()
 	r.expect("puback 2")
@@ -35,7 +79,7 @@ func TestInMQTT311NoPubAckPassesANewMessageThatIsRefused(t *testing.T) {
 }
 
 func TestInMQTT311TheLastAcknowledgementNeverPassesARepeatThatIsRefused(t *testing.T) {
-	r := connectedRig(t, mqtt.V311, wire.MQTTSession{})
+	r := skippingRig(t)
 	r.send(mqttclient.MarkRepeat(r.badMessage(1)), r.Ack(nil, mqtt.PubRel, 2))
 	r.commit()
 	r.expect("")
@@ -65,7 +109,7 @@ func TestInMQTT311TheLastAcknowledgementNeverPassesAMessageThatTheClusterRefuses
 
 func TestInMQTT311TheLastAcknowledgementOfABurstPassesNoRefusalOnAnotherTopic(t *testing.T) {
 	for _, forbidden := range []bool{false, true} {
-		r := connectedRig(t, mqtt.V311, wire.MQTTSession{})
+		r := skippingRig(t)
 		refused := r.badMessage(1)
 		if forbidden {
 			refused = r.Publish(nil, 1, 1, "forbidden", nil)
@@ -82,7 +126,7 @@ func TestInMQTT311TheLastAcknowledgementOfABurstPassesNoRefusalOnAnotherTopic(t 
 // One program waits for each acknowledgement before it sends more, and another takes its last for all. Both send these packets.
 func TestInMQTT311ALoneMessagePassesARefusalOnlyOnAnotherTopic(t *testing.T) {
 	for topic, want := range map[string]string{"own/t": "", "own/other": "puback 2"} {
-		r := connectedRig(t, mqtt.V311, wire.MQTTSession{})
+		r := skippingRig(t)
 		r.send(mqttclient.MarkRepeat(r.badMessage(1)), r.Publish(nil, 1, 2, topic, nil))
 		r.commit()
 		r.expect(want)
@@ -91,7 +135,7 @@ func TestInMQTT311ALoneMessagePassesARefusalOnlyOnAnotherTopic(t *testing.T) {
 
 // A program can overlook a refusal in that version, so the operator must not.
 func TestInMQTT311EachRefusedMessageIsNotedOnce(t *testing.T) {
-	r := connectedRig(t, mqtt.V311, wire.MQTTSession{})
+	r := skippingRig(t)
 	r.send(mqttclient.MarkRepeat(r.badMessage(1)), r.Publish(nil, 1, 2, "forbidden", nil), r.Publish(nil, 1, 3, "own/new", nil), r.Publish(nil, 0, 0, "own/newer", nil), r.Publish(nil, 0, 0, "other", nil))
 	r.answer(&wire.Answer{Result: wire.OK, Replies: []wire.Reply{{Result: wire.Refused}, {Result: wire.Refused}}})
 	var topics []string

@@ -35,6 +35,7 @@ type Door struct {
 	samplers [wire.MaxGroups]sampler
 	outlets  [wire.MaxGroups]outlet
 	room     mqttconn.Room
+	leniency mqttconn.Leniency
 	refusals reasonCounts
 	misses   misses
 	lease    uint64 // see wire.MQTTRenewal.Lease
@@ -136,10 +137,10 @@ type sessionKey struct {
 }
 
 // New returns a door to an edge's groups, whose links must not be running yet.
-func New(live *groups.Live) *Door {
+func New(live *groups.Live, leniency mqttconn.Leniency) *Door {
 	set := live.First.Set
 	d := &Door{
-		groups: live, homes: make([]home, len(set)),
+		groups: live, leniency: leniency, homes: make([]home, len(set)),
 		age: steady.NewStopwatch(), clients: map[*client]struct{}{}, byName: map[string][]*client{}, sessions: map[sessionKey]*client{},
 	}
 	d.room.Uploads, d.lease = set[0].Hub.Uploads, newLease()
@@ -227,7 +228,7 @@ func (d *Door) admit(conn *tls.Conn, socket *accept.Socket, since []wire.Commit)
 	config := mqttconn.Config{
 		Name: identity.Name, Gateway: identity.Role == edge.Gateway, Room: &d.room, Lease: d.lease, Issued: identity.Issued, Precedents: identity.Precedents,
 		Priority: identity.Priority, ReadAll: c.hasReadAll, PushedOut: func() { go c.post(func(now time.Duration) { c.logic.GiveWay(now) }) },
-		Reads:    identity.Reads(),
+		Reads: identity.Reads(), Leniency: d.leniency,
 		MayWrite: func(topic []byte) bool { return c.core().MayWrite(&c.identity, topic) },
 		MayRead:  c.mayRead, IsCommand: c.isCommand,
 		ExpiryClock: c.expiryClock, Primaries: c.home.primaries.Load,

@@ -7,6 +7,7 @@ import (
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/groups"
 	"corvale.example/harrowgate/internal/edge/hub"
+	"corvale.example/harrowgate/internal/edge/mqttconn"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -15,7 +16,7 @@ func TestAMovedClientGoesByItsNewGroupsClockOnceThatIsKnown(t *testing.T) {
 	m, log := (&wire.Map{Roots: 1}).With(wire.GroupSplit{At: 1}), slog.New(slog.DiscardHandler)
 	parent := hub.New(edge.Config{Replicas: 3}, log)
 	child := parent.NewChild(edge.Config{Replicas: 3, Group: wire.Group{Index: 1, Count: 1}, Map: m}, log)
-	d := New(groups.NewLive(groups.Set{{Hub: parent}}, nil))
+	d := New(groups.NewLive(groups.Set{{Hub: parent}}, nil), mqttconn.Leniency{})
 	d.groups.Grow(groups.Group{Hub: child}, m)
 	c := &client{door: d, home: &d.homes[0]}
 	c.seat.Place(child, &c.identity)
@@ -35,7 +36,7 @@ func TestAnIdleClientThatASplitHasMovedLapsesWithItsNewGroup(t *testing.T) {
 	m, log := (&wire.Map{Roots: 1}).With(wire.GroupSplit{At: 1}), slog.New(slog.DiscardHandler)
 	parent := hub.New(edge.Config{Replicas: 3}, log)
 	child := parent.NewChild(edge.Config{Replicas: 3, Group: wire.Group{Index: 1, Count: 1}, Map: m}, log)
-	d := New(groups.NewLive(groups.Set{{Hub: parent}}, nil))
+	d := New(groups.NewLive(groups.Set{{Hub: parent}}, nil), mqttconn.Leniency{})
 	d.groups.Grow(groups.Group{Hub: child}, m)
 	c := &client{door: d, identity: edge.Identity{Name: "meter", Role: edge.Gateway}}
 	for wire.Owner(m, c.identity.Name) == 0 {

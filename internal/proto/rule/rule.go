@@ -267,7 +267,8 @@ const (
 
 	// MQTT.
 
-	MQTTIDsByHistory Rule = 8 // how many packet ids a session skips at a restore depends on the new history
+	MQTTIDsByHistory    Rule = 8 // how many packet ids a session skips at a restore depends on the new history
+	MQTTSubscribersKept Rule = 8 // a CONNECT can ask to be refused rather than end a gateway's extra session that has subscriptions
 
 	// The archive.
 

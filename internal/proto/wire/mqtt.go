@@ -70,6 +70,8 @@ type MQTTCommand struct {
 	Defers bool
 	// Spares, from format 4 on, ends no connected session of a gateway for the sake of subscribers that are away.
 	Spares bool
+	// Keeps, from format 8 on, is refused rather than end an extra session that has subscriptions.
+	Keeps bool
 	// Lapses, from format 4 on, applies Expiry to the whole session. Without it, only one that has subscriptions expires.
 	Lapses bool
 	// Label, from format 5 on, is the start of the client identifier, by which an operator is told of the client.
@@ -241,6 +243,7 @@ func (m *MQTTCommand) DecodeIn(format Format, s *Submit) error {
 	if format.Has(rule.MQTTWills) {
 		m.decodeWatched(&c)
 		m.Reopens = m.Reopens && format.Has(rule.MQTTPresentAfterSalvage)
+		m.Keeps = m.Keeps && format.Has(rule.MQTTSubscribersKept)
 		m.decodeOutbox(format, &c)
 	}
 	for _, ids := range [...]*[]uint16{&m.Released, &m.IDs} {

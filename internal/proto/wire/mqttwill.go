@@ -145,14 +145,14 @@ func DecodeMQTTDueWills(part []byte) (list []MQTTDueWill, err error) {
 
 // mqttWatched marks the fields of an MQTTCommand that concern watching.
 //
-//	| 0xfe | flags 1: goodbye 1, stores will 2, rejoins 4, reopens 8 | client 8, if it stores a will | lease | will length | will |
+//	| 0xfe | flags 1: goodbye 1, stores will 2, rejoins 4, reopens 8, keeps 16 | client 8, if it stores a will | lease | will length | will |
 const mqttWatched = 0xfe
 
 func (m *MQTTCommand) appendWatched(b []byte) []byte {
-	if m.Lease == 0 && !m.Goodbye && !m.StoresWill && !m.Rejoins && !m.Reopens {
+	if m.Lease == 0 && !m.Goodbye && !m.StoresWill && !m.Rejoins && !m.Reopens && !m.Keeps {
 		return b
 	}
-	b = append(b, mqttWatched, Flag(m.Goodbye, 1)|Flag(m.StoresWill, 2)|Flag(m.Rejoins, 4)|Flag(m.Reopens, 8))
+	b = append(b, mqttWatched, Flag(m.Goodbye, 1)|Flag(m.StoresWill, 2)|Flag(m.Rejoins, 4)|Flag(m.Reopens, 8)|Flag(m.Keeps, 16))
 	if m.StoresWill {
 		b = le.AppendUint64(b, m.Client)
 	}
@@ -165,7 +165,7 @@ func (m *MQTTCommand) decodeWatched(c *Cursor) {
 	}
 	c.U8()
 	flags := c.U8()
-	m.Goodbye, m.StoresWill, m.Rejoins, m.Reopens = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0
+	m.Goodbye, m.StoresWill, m.Rejoins, m.Reopens, m.Keeps = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0, flags&16 != 0
 	if m.StoresWill {
 		m.Client = c.U64()
 	}

@@ -1,27 +1,11 @@
 package broker
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
-
-// See journal/bugs/mqtt-session-and-goodbye-can-be-forgotten.md.
-func TestNoPersistentMQTTSessionThatWasGrantedIsForgottenForAnother(t *testing.T) {
-	p := mqttPrimary(64)
-	p.head.Format = uint8(wire.LatestFormat)
-	for client := range uint64(2*wire.MaxMQTTClients + 1) {
-		p.visit(t, client)
-	}
-	var shown error
-	if !p.visit(t, wire.MaxMQTTClients) {
-		shown = errors.New("the ninth client's session is gone")
-	}
-	knownbug.Expect(t, shown)
-}
 
 // With an archive, the log holds the records of earlier discards for as long as any older record is unread.
 func TestADiscardIsNotRefusedForTheNumberOfEarlierOnes(t *testing.T) {

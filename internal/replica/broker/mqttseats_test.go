@@ -255,6 +255,28 @@ func TestOnlyAGatewaysExtraMQTTSessionGivesWayToASeventeenth(t *testing.T) {
 	}
 }
 
+func TestAfterFormat7ASeventeenthMQTTSessionEndsNoneThatHasSubscriptions(t *testing.T) {
+	for format, result := range map[wire.Format]wire.Result{wire.Format7: wire.Registered, wire.Format8: wire.Refused} {
+		p := mqttPrimary(64)
+		p.head.Format = uint8(format)
+		for client := range uint64(2 * wire.MaxMQTTClients) {
+			p.visit(t, client)
+		}
+		further := wire.MQTTCommand{Client: 100, Persistent: true, Spares: true, Keeps: true}
+		p.dial(t, "gateway", further).log(result)
+		p.dial(t, "gateway", wire.MQTTCommand{Client: 101, Clean: true, Spares: true}).log(wire.Registered)
+		if present := p.visit(t, wire.MaxMQTTClients); present != (result == wire.Refused) {
+			t.Errorf("in format %d the ninth session is present: %t", format, present)
+		}
+		for range mqttsessions.Abandoned / time.Hour {
+			p.now += time.Hour
+			p.commitEntry((&wire.Command{Kind: wire.KindBarrier, Heard: p.entry.Commit}).Append(nil))
+		}
+		further.Client++
+		p.dial(t, "gateway", further).log(wire.Registered)
+	}
+}
+
 func TestAGatewayThatFirstPublishedInALostHistoryMayFinishItsMQTTMessages(t *testing.T) {
 	p := mqttPrimary(64)
 	p.head.Format = uint8(wire.Format6)

@@ -11,6 +11,7 @@ import (
 // From format 6 on, no other client ends one of a gateway's first wire.MaxMQTTClients persistent sessions, until that is Abandoned.
 // Refusing further ones would shut out a device that makes up an identifier at each start. So those are
 // granted as extra sessions, which give way to one another. One stops being extra if there is room when its client returns.
+// From format 8 on, a CONNECT that Keeps ends only an extra session that has nothing to lose.
 
 // maxPersistent bounds a credential's persistent sessions, with a gateway's extra ones.
 const maxPersistent = 2 * wire.MaxMQTTClients
@@ -45,10 +46,15 @@ func (r *run) takeCensus() (c census) {
 		consider(&c.clean, !s.persistent)
 		consider(&c.departed, !s.persistent && !r.isConnected(s))
 		consider(&c.present, r.isConnected(s))
-		consider(&c.yielding, r.isAwaited(s) && !r.isNeeded(s) && (s.extra || !r.Command.Gateway))
+		consider(&c.yielding, r.isAwaited(s) && !r.isNeeded(s) && (s.extra || !r.Command.Gateway) && !r.keeps(s))
 		consider(&c.abandoned, r.isAwaited(s) && r.isAbandoned(s))
 	}
 	return c
+}
+
+// keeps reports whether the running CONNECT would rather be refused than end a session.
+func (r *run) keeps(s *session) bool {
+	return r.command.Keeps && len(s.Subscriptions) > 0 && !r.isAbandoned(s)
 }
 
 // isAwaited reports whether a session is persistent, and its client is away.
