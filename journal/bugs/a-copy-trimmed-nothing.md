@@ -8,4 +8,4 @@
 - **Found while fixing:** A copy that was level took a newer checkpoint, which lay beyond its head. It noticed the hole only at the end, filled it, and began again, by when there was a newer checkpoint still. With a copy that gained slowly, that never ended. The hole is now filled at once.
 - **Not chosen:** Starting the node early, so that it writes checkpoints of its own. It would have to apply all that was written during the copy, at twice the rate of a group that may be saturated.
 - **Test:** `TestAMoveInABusyGroupStaysWithinTheBudget`, at four distances. Before the fix the copies took 268,000 to 931,000 bytes of 262,144.
-- **Cost:** A copy that barely gains on the log fetches one more checkpoint each time that the log is replaced. In the simulator one such move took 13.6 s, and 9.1 before.
+- **Cost:** A copy that barely gains on the log fetches one more checkpoint each time that the log is replaced. In the simulator one such move took 13.6 s, and 9.1 before. A slower one [never ended](a-slow-copy-never-ended.md).

@@ -54,6 +54,29 @@ func TestAMoveInABusyGroupStaysWithinTheBudget(t *testing.T) {
 	}
 }
 
+// At this distance a copy gains a few percent on the log, which is less than a checkpoint for each time that the log is replaced.
+func TestAMoveEndsThoughItsLinkCarriesLittleMoreThanTheLogGrows(t *testing.T) {
+	t.Parallel()
+	for start := 5 * time.Second; start < 5500*ms; start += 170 * ms {
+		t.Run(fmt.Sprint(start), func(t *testing.T) {
+			t.Parallel()
+			p := planOf(3)
+			p.DiskBudget = 256 << 10
+			script(t, p, func(w *World, cast []*machine) {
+				stop := w.keepBusy(p.DiskBudget / 2)
+				w.runFor(start)
+				v := w.startMove(cast[1])
+				v.next.following.distance = 29 * ms
+				for end := w.now + 40*time.Second; w.now < end && !v.done; w.runFor(10 * ms) {
+					w.expect(v.next.bytesInFiles() <= p.DiskBudget, "the copy stayed within its budget")
+				}
+				w.expect(v.done, "it took over under load")
+				stop()
+			})
+		})
+	}
+}
+
 // The primary has the larger budget, so it trims its log later than the backups do. A dead backup says nothing of what it lacks.
 func TestAResizeEndsThoughOnlyThePrimaryHasWhatANewReplicaLacks(t *testing.T) {
 	t.Parallel()

@@ -9,8 +9,11 @@ import (
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
-// catchUp copies until the disk has all that the source retains. Its checkpoint is then
-// a recent one, or the node would have to apply all that was written during the copy.
+// catchUp copies until the disk has a recent checkpoint, and all that the source retains before it. With an
+// old one the node would have to apply all that was written during the copy.
+//
+// No step waits for the copy to be level. One that gains slowly would need checkpoint after checkpoint
+// to free its disk, and each would cost what it had gained. The node writes its own, so it copies the rest.
 func (f *Follower) catchUp(ctx context.Context, state State) (err error) {
 	// A source keeps a checkpoint, and the entries after it, for only so long. So each try that fails after it has spent time on one doubles their pace.
 	defer func() {
@@ -24,11 +27,17 @@ func (f *Follower) catchUp(ctx context.Context, state State) (err error) {
 		err = f.copyCheckpoint(ctx)
 	}
 	if err == nil {
-		state, err = f.copyLog(ctx, state.Keep)
+		err = f.copyBothEnds(ctx, state)
+	}
+	if err == nil {
+		state, err = f.approach(ctx)
 	}
 	if err == nil && state.Checkpoint > f.held.Checkpoint.Op {
 		if err = f.copyCheckpoint(ctx); err == nil {
-			state, err = f.copyLog(ctx, state.Keep)
+			_, err = f.copyHistory(ctx, state.Keep, never)
+		}
+		if err == nil {
+			state, err = f.approach(ctx)
 		}
 	}
 	if err != nil {
@@ -37,7 +46,7 @@ func (f *Follower) catchUp(ctx context.Context, state State) (err error) {
 	// The source may have dropped entries that were still to be copied.
 	keep := min(state.Keep, f.held.Checkpoint.Op+1)
 	if _, _, lacking := f.Disk.Hole(max(keep, 1), f.held.Head.Op); lacking {
-		if err := f.copyHistory(ctx, keep); err != nil {
+		if _, err := f.copyHistory(ctx, keep, never); err != nil {
 			return err
 		}
 		return setback{errors.New("it has yet to catch up")}
@@ -50,12 +59,51 @@ func (f *Follower) catchUp(ctx context.Context, state State) (err error) {
 	return errors.Join(f.Disk.SaveMeta(meta), f.Disk.Trim(meta.Keep))
 }
 
-// copyLog follows any checkpoint, since one that was beyond the head has left a hole.
-func (f *Follower) copyLog(ctx context.Context, keep vsr.Op) (State, error) {
-	if err := f.copyHistory(ctx, keep); err != nil {
-		return State{}, err
+// A limit is asked after each piece, and ends a step of the copy early.
+type limit func(source *State) bool
+
+func never(*State) bool { return false }
+
+// tailShare is the part of the retained log by which a copy may fall behind while it takes old records.
+const tailShare = 8
+
+// copyBothEnds fills the holes, and gives them only the time that the new entries leave. The source releases
+// old records meanwhile, so this ends by the time that it has replaced its log, however little the copy gains.
+func (f *Follower) copyBothEnds(ctx context.Context, state State) (err error) {
+	lags := func(s *State) bool { return f.behind(s) > (s.Applied-min(s.Applied, s.Keep))/tailShare }
+	filled := func(s *State) bool { return f.lacksOfHistory(s) == 0 }
+	for err == nil && !filled(&state) {
+		if state, err = f.copyHistory(ctx, state.Keep, lags); err == nil && !filled(&state) {
+			state, err = f.copyTail(ctx, f.store, filled)
+		}
 	}
-	return f.copyTail(ctx, f.store)
+	return err
+}
+
+// approach copies new entries for as long as the disk has room, and the copy
+// gains a quarter of its distance by the time that it has covered that.
+func (f *Follower) approach(ctx context.Context) (State, error) {
+	var mark, distance vsr.Op
+	return f.copyTail(ctx, f.store, func(s *State) (slow bool) {
+		if f.held.Head.Op >= mark {
+			slow = mark != 0 && f.behind(s) > distance-distance/4
+			mark, distance = s.Applied, f.behind(s)
+		}
+		return slow || f.isCrowded(s)
+	})
+}
+
+// behind returns how many entries the source has applied beyond the head.
+func (f *Follower) behind(source *State) vsr.Op {
+	return source.Applied - min(source.Applied, f.held.Head.Op)
+}
+
+// lacksOfHistory returns the size of the first hole in what the source retains.
+func (f *Follower) lacksOfHistory(source *State) vsr.Op {
+	if first, last, found := f.Disk.Hole(max(source.Keep, 1), f.held.Head.Op); found {
+		return last + 1 - first
+	}
+	return 0
 }
 
 // copyCheckpoint takes the source's newest. If that is beyond the head, the entries between are left to copyHistory.
@@ -101,14 +149,15 @@ func (f *Follower) installCheckpoint() error {
 	return err
 }
 
-// copyHistory fills the holes from keep up to the head.
-func (f *Follower) copyHistory(ctx context.Context, keep vsr.Op) error {
-	for {
-		first, last, found := f.Disk.Hole(max(keep, 1), f.held.Head.Op)
+// copyHistory fills the holes from keep up to the head. It returns the source's last State, or just keep if there were none.
+func (f *Follower) copyHistory(ctx context.Context, keep vsr.Op, enough limit) (state State, err error) {
+	state.Keep = keep
+	for ended := false; !ended; {
+		first, last, found := f.Disk.Hole(max(state.Keep, 1), f.held.Head.Op)
 		if !found {
-			return nil
+			break
 		}
-		state, err := f.streamEntries(ctx, request{Want: wantEntries, Op: first}, func(entries []vsr.Entry, state State) (bool, error) {
+		state, err = f.streamEntries(ctx, request{Want: wantEntries, Op: first}, func(entries []vsr.Entry, state State) (bool, error) {
 			f.Tell(fmt.Sprintf("copying old records: entry %d of %d", first, f.held.Head.Op))
 			if len(entries) == 0 {
 				return false, f.leaveLaggingSource()
@@ -116,20 +165,21 @@ func (f *Follower) copyHistory(ctx context.Context, keep vsr.Op) error {
 			entries = entries[:min(vsr.Op(len(entries)), last-first+1)]
 			first += vsr.Op(len(entries))
 			err := f.Disk.Fill(entries)
-			f.lacks(1 + last + 1 - first + state.Applied - min(state.Applied, f.held.Head.Op))
 			if errors.Is(err, vsr.ErrMissing) {
 				err = otherHistory(entries[0].Op)
 			} else if err == nil {
 				err = f.makeRoom(&state)
 			}
-			return state.Keep <= first && first <= last, err
+			f.lacks(1 + f.lacksOfHistory(&state) + f.behind(&state))
+			ended = enough(&state)
+			return state.Keep <= first && first <= last && !ended, err
 		})
-		keep = state.Keep
 		// Entries that the source no longer retains are not needed.
-		if _, passing := errors.AsType[setback](err); err != nil && (!passing || keep <= first) {
-			return err
+		if err != nil && (!isSetback(err) || state.Keep <= first) {
+			return state, err
 		}
 	}
+	return state, nil
 }
 
 // An appender adds entries after the head, perhaps not all, and returns the new head.
@@ -140,16 +190,21 @@ func (f *Follower) store(entries []vsr.Entry, source *State) (vsr.Header, error)
 	if err == nil {
 		err = f.makeRoom(source)
 	}
+	f.unfilled = f.lacksOfHistory(source)
 	return entries[len(entries)-1].Header, err
 }
 
 // copyTail appends entries until it has all that the source had applied a moment ago.
-func (f *Follower) copyTail(ctx context.Context, add appender) (State, error) {
+func (f *Follower) copyTail(ctx context.Context, add appender, enough limit) (State, error) {
 	for {
-		before := f.held.Head.Op
-		state, err := f.streamEntries(ctx, request{Want: wantEntries, Op: before + 1}, func(entries []vsr.Entry, state State) (bool, error) { return f.extend(entries, state, add) })
+		before, ended := f.held.Head.Op, false
+		state, err := f.streamEntries(ctx, request{Want: wantEntries, Op: before + 1}, func(entries []vsr.Entry, state State) (bool, error) {
+			more, err := f.extend(entries, state, add)
+			ended = more && enough(&state)
+			return more && !ended, err
+		})
 		switch {
-		case err != nil:
+		case err != nil || ended:
 			return state, err
 		case f.held.Head.Op < state.Applied:
 			continue
@@ -205,7 +260,7 @@ func (f *Follower) extend(entries []vsr.Entry, state State, add appender) (more 
 	if f.linked = true; err != nil || f.held.Head != head || head.Op >= state.Applied {
 		return false, err
 	}
-	f.lacks(state.Applied - head.Op)
+	f.lacks(f.unfilled + f.behind(&state))
 	f.Tell(fmt.Sprintf("copying the log: entry %d of %d", head.Op, state.Applied))
 	return true, nil
 }

@@ -86,20 +86,21 @@ type Follower struct {
 	// standIn, while it is set, is dialled in the place of every source.
 	standIn func(ctx context.Context) (net.Conn, error)
 
-	haste   haste
-	held    vsr.Recovered
-	peers   []peer
-	source  int
-	turned  time.Time // when it last took another source
-	primary int
-	away    vsr.Set   // by the last answer from a source with a primary, if it Roams and no connection has failed since
-	failed  vsr.Set   // the sources that have not given a piece, since it was last level
-	trimmed vsr.Op    // the disk holds nothing before this
-	linked  bool      // it has appended entries, so its log is of the sources' history
-	paced   bool      // this try has copied some of a checkpoint
-	hurry   int       // how often the pace of checkpoints has been doubled
-	least   vsr.Op    // one more than the fewest entries that it has lacked, or 0
-	due     time.Time // when the pace allows the piece after those that it has taken
+	haste    haste
+	held     vsr.Recovered
+	peers    []peer
+	source   int
+	turned   time.Time // when it last took another source
+	primary  int
+	away     vsr.Set   // by the last answer from a source with a primary, if it Roams and no connection has failed since
+	failed   vsr.Set   // the sources that have not given a piece, since it was last level
+	trimmed  vsr.Op    // the disk holds nothing before this
+	linked   bool      // it has appended entries, so its log is of the sources' history
+	paced    bool      // this try has copied some of a checkpoint
+	hurry    int       // how often the pace of checkpoints has been doubled
+	unfilled vsr.Op    // old entries that it lacked when it last stored new ones
+	least    vsr.Op    // one more than the fewest entries that it has lacked, or 0
+	due      time.Time // when the pace allows the piece after those that it has taken
 }
 
 type peer struct {
@@ -117,7 +118,7 @@ func isSetback(err error) bool {
 	return is
 }
 
-// Copy fills the disk until it has all that a source retains, and returns what it then holds.
+// Copy fills the disk until a node can go on from it, and returns what it then holds.
 func (f *Follower) Copy(ctx context.Context, found vsr.Recovered) (vsr.Recovered, error) {
 	if had := found.Meta.View; had != 0 && had.Lineup() != f.Lineup {
 		return found, nil // the node refuses it, and says why
@@ -138,13 +139,14 @@ func (f *Follower) Copy(ctx context.Context, found vsr.Recovered) (vsr.Recovered
 
 // Follow feeds a node that runs on that disk, until the goal is reached.
 func (f *Follower) Follow(ctx context.Context, node Node) error {
+	f.unfilled = 0
 	refused := 0 // requests in a row, for entries that their sources have released
 	return f.repeat(ctx, node, func() (time.Duration, error) {
 		f.held.Head, _ = node.Inherit(nil)
 		state, err := f.copyTail(ctx, func(entries []vsr.Entry, _ *State) (vsr.Header, error) {
 			refused = 0
 			return f.feed(ctx, node, entries)
-		})
+		}, never)
 		if err == nil {
 			f.primary = state.Primary
 			node.HearClock(state.Clock)

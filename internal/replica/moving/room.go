@@ -1,10 +1,6 @@
 package moving
 
-import (
-	"errors"
-
-	"corvale.example/harrowgate/internal/replica/vsr"
-)
+import "corvale.example/harrowgate/internal/replica/vsr"
 
 // A Disk is what a Follower copies to. store.Store describes the methods.
 type Disk interface {
@@ -13,8 +9,6 @@ type Disk interface {
 	MakeRoom(budget, wantFree int64) error
 	Used() int64
 }
-
-var errCrowded = errors.New("it needs a newer checkpoint to free its disk")
 
 // makeRoom follows each piece that a copy stores. A busy log is copied for as long as its sources take to
 // replace all of it, so the copy drops what they have released, as far as its own checkpoint allows.
@@ -25,10 +19,7 @@ func (f *Follower) makeRoom(source *State) error {
 		}
 		f.trimmed = keep
 	}
-	if err := f.Disk.MakeRoom(f.Budget, 0); err != nil || !f.isCrowded(source) {
-		return err
-	}
-	return setback{errCrowded}
+	return f.Disk.MakeRoom(f.Budget, 0)
 }
 
 // isCrowded reports whether the disk is filling with entries that the source's checkpoint would let go.

@@ -32,11 +32,7 @@ func (s *Store) piecesThatFit(size, more int64) int {
 	if s.budget == 0 {
 		return math.MaxInt
 	}
-	// Checkpoints are allocated an eighth larger, and the room of one piece is left for the small files.
-	room := s.budget - usage.Used() - usage.Spare - usage.Checkpoints/8 - size - more
-	for _, seg := range s.segments {
-		room -= max(0, seg.allocated-seg.size)
-	}
+	room := s.budget - s.inFiles(usage) - size - more // the room of one piece is left for the small files
 	return int(max(keptPieces, room/((size+block-1)/block*block)))
 }
 

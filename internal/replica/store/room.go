@@ -84,7 +84,7 @@ func (s *Store) makeWay(more int64) error {
 	for {
 		usage := s.Usage()
 		s.mu.Lock()
-		fits := s.budget == 0 || usage.Used()+usage.Spare+more <= s.budget-s.budget/10
+		fits := s.budget == 0 || s.inFiles(usage)+more <= s.budget-s.budget/10
 		s.mu.Unlock()
 		if fits {
 			return nil

@@ -130,6 +130,7 @@ type Store struct {
 	nextSeq     uint64
 	checkpoints []checkpoint // the current one, then the one before it
 	scratchSize int64        // of the file that the next checkpoint will overwrite
+	summarySize int64        // of the last that was read or written
 	lean        bool         // space is short: see reuseOlderCheckpoint
 }
 

@@ -114,6 +114,7 @@ func (s *Store) readSummary() (found map[uint64]segmentSummary, err error) {
 		if err != nil || size > 1<<30 {
 			return err
 		}
+		s.summarySize = size
 		file, err := readAt(s.fs, f, newBuffer(s.fs, size+1), 0, maxRead)
 		found = decodeSummary(s.id.Cluster, file)
 		return err
@@ -143,7 +144,14 @@ func (s *Store) summarise() error {
 		return nil
 	}
 	fsys := s.reserve.fs // it neither waits for space nor spends the reserve
-	err := writeSynced(fsys, nextSummaryName, encodeSummary(s.id.Cluster, list, fsys.BlockSize()))
+	file := encodeSummary(s.id.Cluster, list, fsys.BlockSize())
+	s.mu.Lock()
+	s.summarySize = int64(len(file))
+	s.mu.Unlock()
+	if err := errors.Join(s.makeWay(0), s.shrinkReserve(0)); err != nil {
+		return err
+	}
+	err := writeSynced(fsys, nextSummaryName, file)
 	if err == nil {
 		err = fsys.Rename(nextSummaryName, summaryName)
 	}
@@ -159,8 +167,8 @@ func (s *Store) summarise() error {
 	return s.fs.SyncDir()
 }
 
-// yieldSummary removes the summary if the file system has too little free for a file of a size. No budget
-// counts the summary, so it may have taken space that was left for a checkpoint. It needs Store.publishing.
+// yieldSummary removes the summary if the file system has too little free for a file of a size. Used does not
+// count the summary, so it may have taken space that was left for a checkpoint. It needs Store.publishing.
 func (s *Store) yieldSummary(size int64) error {
 	if free, err := s.fs.Free(); err == nil && free >= roundUp(size, s.fs.BlockSize()) {
 		return nil

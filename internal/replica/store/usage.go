@@ -31,6 +31,16 @@ func (s *Store) Usage() Usage {
 	return u
 }
 
+// inFiles returns the most that the folder holds beside the reserve and the meta files. Checkpoints are
+// allocated an eighth larger, and a summary is written beside the one that it replaces. It needs Store.mu.
+func (s *Store) inFiles(u Usage) int64 {
+	n := u.Used() + u.Spare + u.Checkpoints/8 + 2*s.summarySize
+	for _, seg := range s.segments {
+		n += max(0, seg.allocated-seg.size)
+	}
+	return n
+}
+
 // Used is Usage().Used().
 func (s *Store) Used() int64 { return s.Usage().Used() }
 

@@ -6,8 +6,10 @@ var unitBugs = map[bug][]string{
 		"lab/sim", "TestMovesBackOntoOldData"),
 	{"move: a copy trims nothing until it is level", "internal/replica/moving/room.go", "keep > f.trimmed {", "false {"}: unitTest(
 		"lab/sim", "TestAMoveInABusyGroup"),
-	{"move: a slow copy keeps its first checkpoint", "internal/replica/moving/room.go", "f.Disk.Used() > f.Budget-f.Budget/4", "false"}: unitTest(
-		"lab/sim", "TestAMoveInABusyGroup"),
+	{"move: a slow copy keeps its checkpoint until it is level", moveCopy, "return slow || f.isCrowded(s)", "return false"}: unitTest(
+		"lab/sim", "TestAMoveEndsThoughItsLink"),
+	{"move: old records come before all new ones", moveCopy, "f.copyHistory(ctx, state.Keep, lags)", "f.copyHistory(ctx, state.Keep, func(s *State) bool { return lags(s) && false })"}: unitTest(
+		"lab/sim", "TestAMoveEndsThoughItsLink"),
 	{"move: a copy leaves the primary for backups that have refused", "internal/replica/moving/follower.go", "!(f.failed | f.away).Has(backup)", "!f.away.Has(backup)"}: unitTest(
 		"lab/sim", "TestAResizeEndsThoughOnlyThePrimary"),
 	{"fork: a replica that keeps its distance is never ready", "internal/replica/moving/lag.go", ">= mostLag+l.extra:", ">= mostLag:"}: unitTest(

@@ -1,0 +1,22 @@
+# A copy that barely gained on the log never ended
+
+- **Found by:** the simulator, once a change elsewhere had shifted the run of `TestAMoveInABusyGroupStaysWithinTheBudget/26ms`.
+- **How it showed:** The link carried 1.19 times what the log grew by. The copy came to within 90 entries of its source, and was never level.
+- **Cause:** A copy started its node only when it was level, and until then could trim only behind a checkpoint of its source's. So it fetched one each time that the log was replaced, which cost what it had gained.
+  It also took the oldest records first, which its source was about to release. So it began a whole retained log behind.
+- **Fix:** No step waits to be level. Old records get the time that the new entries leave, so that step ends by the time that the source has replaced its log. New entries are copied only while the distance shrinks by a quarter with each pass.
+  After a second checkpoint the node starts, writes its own, and copies the rest.
+- **Found while fixing:** That node took its folder 1,300 bytes past a budget of 256 KiB, since nothing counted the summary. Spare segments and the reserve now make way for it.
+- **Test:** `TestAMoveEndsThoughItsLinkCarriesLittleMoreThanTheLogGrows`, and two planted bugs.
+
+| distance | link, over the log's growth | seconds to the take-over, in six runs |
+|---|---|---|
+| 5 ms | over 2 | 1.1 to 1.2 |
+| 26 ms | 1.19 | 7 to 9; before, 24 or never |
+| 29 ms | 1.07 | 10 to 19 |
+| 30 ms | 1.03 | 13 to 27 |
+| 32 ms | 0.97 | over 38 |
+
+The ratios are worked out from the first measured one. A link that carries less than the log grows could not keep a backup up to date either, so such a copy ends only when the writes ease.
+
+- **Cost:** The node starts sooner, so it fetches some entries that it used to find on its disk. A copy that turns between the two ends drops up to eight pieces each time.
