@@ -167,8 +167,12 @@ typedef struct {
     uint32_t got;     /* of the present frame */
     bool to_commands; /* its body goes into the command buffer */
     bool asked;       /* for a ticket */
-    uint8_t asks, timeouts;
-    uint64_t ask_at, keep_until, heard_at;
+    uint8_t timeouts;
+    uint64_t keep_until, heard_at;
+
+    /* These outlast a connection. */
+    uint8_t asks;
+    uint64_t ask_at;
     uint8_t header[6], body[HG_MAX_TICKET + 10];
 } hg_stream;
 
@@ -184,7 +188,7 @@ typedef enum {
 typedef struct {
     hg_post_state state;
     hg_sent sent;
-    uint8_t edge, repeats;
+    uint8_t number, edge, repeats;
     bool is_short; /* its edge knows the short exchange */
     bool line_open, line_begun;
     bool spread; /* its checks are out of step with the other posts' */
@@ -199,15 +203,18 @@ typedef struct {
     uint32_t due, life; /* of the device's certificate */
     bool confirming;    /* the present exchange only says that a renewal is in use */
     bool asked, unreported;
-    bool yielded; /* its connection to an errand, which it does once in each attempt */
+    bool doubts_date; /* only by the date has the last edge's certificate ended */
+    bool yielded;     /* its connection to an errand, which it does once in each attempt */
     uint8_t failures;
     size_t got;
     uint64_t retry_at;
 } hg_renewal;
 
+/* The busiest parts come first, since a Cortex-M reaches those with shorter instructions. */
 typedef struct {
     hg_status trouble;
     bool stopped; /* by HG_ERR_FLASH or hg_close */
+    hg_connection connection;
     hg_config config;
     uint64_t now, wake_at;
 
@@ -215,9 +222,8 @@ typedef struct {
     uint8_t cluster[HG_ID_SIZE];
     uint64_t seen; /* a recent commit number of that cluster */
 
-    /* The busiest parts come first, since a Cortex-M reaches those with shorter instructions. */
+    hg_bytes prefix, position_name; /* of the commands */
     hg_link link;
-    hg_connection connection;
     hg_writer writer;
     hg_reader reader;
     hg_renewal renewal;

@@ -10,12 +10,24 @@ bool hg_equal(hg_bytes a, hg_bytes b) {
     return a.size == b.size && (a.size == 0 || memcmp(a.data, b.data, a.size) == 0);
 }
 
+bool hg_is_text(hg_bytes bytes, const char *text) {
+    return hg_equal(bytes, hg_text(text));
+}
+
+void hg_copy_id(uint8_t *to, const uint8_t *from) {
+    memcpy(to, from, HG_ID_SIZE);
+}
+
 uint64_t hg_number_at(const uint8_t *data, size_t size) {
     uint64_t number = 0;
     while (size > 0) {
         number = number << 8 | data[--size];
     }
     return number;
+}
+
+uint32_t hg_u32_at(const uint8_t *data) {
+    return data[0] | (uint32_t)data[1] << 8 | (uint32_t)data[2] << 16 | (uint32_t)data[3] << 24;
 }
 
 void hg_set_number(uint8_t *data, size_t size, uint64_t number) {
@@ -148,6 +160,12 @@ uint64_t hg_max(uint64_t a, uint64_t b) {
 uint32_t hg_clamp(uint32_t value, uint32_t least, uint32_t most) {
     value = value < most ? value : most;
     return value > least ? value : least; /* so least wins if the two cross */
+}
+
+uint64_t hg_short_hash(const hg_platform *platform, hg_bytes data) {
+    uint8_t hash[HG_SHA256_SIZE];
+    platform->sha256(platform->context, data, hash);
+    return hg_number_at(hash, 8);
 }
 
 uint32_t hg_crc32(uint32_t crc, hg_bytes bytes) {

@@ -17,6 +17,8 @@ typedef struct {
 
 hg_bytes hg_text(const char *text);
 bool hg_equal(hg_bytes a, hg_bytes b);
+bool hg_is_text(hg_bytes bytes, const char *text);
+void hg_copy_id(uint8_t *to, const uint8_t *from);
 
 hg_bytes hg_take(hg_input *in, size_t size);
 hg_input hg_take_part(hg_input *in, size_t size);
@@ -42,6 +44,7 @@ void hg_put_u64(hg_output *out, uint64_t number);
 void hg_put_text(hg_output *out, hg_bytes text);
 
 uint64_t hg_number_at(const uint8_t *data, size_t size);
+uint32_t hg_u32_at(const uint8_t *data);
 void hg_set_number(uint8_t *data, size_t size, uint64_t number);
 
 /* A 32-bit processor has no such instruction, and its compiler's fast helper is ten times as large. */
@@ -50,6 +53,8 @@ uint64_t hg_divide(uint64_t number, uint32_t divisor);
 uint64_t hg_max(uint64_t a, uint64_t b);
 uint32_t hg_clamp(uint32_t value, uint32_t least, uint32_t most);
 
+/* The first eight bytes of a SHA-256. */
+uint64_t hg_short_hash(const hg_platform *platform, hg_bytes data);
 /* CRC-32 as in zlib. Begin with 0. */
 uint32_t hg_crc32(uint32_t crc, hg_bytes bytes);
 

@@ -12,40 +12,46 @@ enum {
     LAST_YEAR = 2105 /* of dates in 32 bits */
 };
 
-static const uint8_t common_name[] = {0x55, 0x04, 0x03};
-static const uint8_t alternative_names[] = {0x55, 0x1d, 0x11};
+#define COMMON_NAME "\x55\x04\x03"
+#define ALTERNATIVE_NAMES "\x55\x1d\x11"
 
-/* Takes one element of DER, and returns its content. tag may be NULL. */
-static hg_input take_element(hg_input *in, uint8_t *tag) {
-    uint8_t found = hg_take_u8(in);
+/* Takes one element of DER, and returns its tag. Its content may take the place of the input. */
+static uint8_t take_element(hg_input *in, hg_input *content) {
+    uint8_t tag = hg_take_u8(in);
     size_t size = hg_take_u8(in);
     if (size >= 0x80) {
-        hg_bytes digits = hg_take(in, size - 0x80);
-        size = 0;
-        for (size_t i = 0; i < digits.size; i++) {
-            size = size << 8 | digits.data[i];
+        size_t digits = size - 0x80;
+        for (size = 0; digits > 0; digits--) {
+            size = size << 8 | hg_take_u8(in);
         }
     }
-    if (tag != NULL) {
-        *tag = found;
-    }
-    return hg_take_part(in, size);
+    *content = hg_take_part(in, size);
+    return tag;
 }
 
-/* Returns the content of the next element that has a tag, or nothing. */
-static hg_input take_tagged(hg_input *in, uint8_t wanted) {
-    while (in->rest.size > 0) {
-        uint8_t tag = 0;
-        hg_input content = take_element(in, &tag);
-        if (tag == wanted) {
-            return content;
+/* Takes the content of the next element that has a tag, or nothing. */
+static void take_tagged(hg_input *in, uint8_t wanted, hg_input *content) {
+    hg_input found;
+    while (take_element(in, &found) != wanted && !in->overrun) {
+    }
+    *content = found;
+}
+
+/* Narrows a list to what follows an identifier in one of its entries, or to nothing. Each entry lies so many
+ * elements deep. */
+static void find_entry(hg_input *list, const char *identifier, unsigned depth) {
+    while (list->rest.size > 0) {
+        hg_input entry, found;
+        take_element(list, &entry);
+        if (depth > 1) {
+            take_element(&entry, &entry);
+        }
+        take_element(&entry, &found);
+        if (hg_is_text(found.rest, identifier)) {
+            *list = entry;
+            return;
         }
     }
-    return *in;
-}
-
-static bool take_identifier(hg_input *in, const uint8_t wanted[3]) {
-    return hg_equal(take_element(in, NULL).rest, hg_bytes_of(wanted, 3));
 }
 
 static uint32_t take_digits(hg_input *in, size_t count) {
@@ -54,9 +60,9 @@ static uint32_t take_digits(hg_input *in, size_t count) {
 }
 
 static uint32_t take_time(hg_input *validity) {
-    uint8_t tag = 0;
-    hg_input in = take_element(validity, &tag);
-    uint32_t year = tag == UTC_TIME ? 2000 + take_digits(&in, 2) : take_digits(&in, 4);
+    hg_input in;
+    uint32_t year =
+        take_element(validity, &in) == UTC_TIME ? 2000 + take_digits(&in, 2) : take_digits(&in, 4);
     uint32_t month = take_digits(&in, 2);
     if (month <= 2) { /* a year that begins in March has its leap day last */
         year--;
@@ -70,58 +76,49 @@ static uint32_t take_time(hg_input *validity) {
     return year < LAST_YEAR ? time : UINT32_MAX;
 }
 
-static hg_bytes find_name(hg_input subject) {
-    while (subject.rest.size > 0) {
-        hg_input set = take_element(&subject, NULL), attribute = take_element(&set, NULL);
-        if (take_identifier(&attribute, common_name)) {
-            return take_element(&attribute, NULL).rest;
-        }
-    }
-    return subject.rest;
-}
-
-static hg_input find_uri(hg_input extensions) {
-    while (extensions.rest.size > 0) {
-        hg_input extension = take_element(&extensions, NULL);
-        if (take_identifier(&extension, alternative_names)) {
-            hg_input value = take_tagged(&extension, OCTET_STRING), names = take_element(&value, NULL);
-            return take_tagged(&names, URI);
-        }
-    }
-    return extensions;
-}
-
 static uint64_t number_in(const hg_certificate *certificate, const char *key) {
     hg_input in = {{NULL, 0}, false};
     return hg_find_field(certificate, key, 0, &in.rest) ? hg_take_decimal(&in) : 0;
 }
 
 bool hg_parse_certificate(hg_bytes der, hg_certificate *certificate) {
-    hg_input in = hg_input_of(der), whole = take_element(&in, NULL), signed_part = take_element(&whole, NULL);
-    take_tagged(&signed_part, SEQUENCE); /* the signature's algorithm */
-    take_tagged(&signed_part, SEQUENCE); /* the issuer */
-    hg_input validity = take_tagged(&signed_part, SEQUENCE);
-    take_element(&validity, NULL);
-    certificate->ends = take_time(&validity);
-    certificate->name = find_name(take_tagged(&signed_part, SEQUENCE));
-    hg_input extensions = take_tagged(&signed_part, EXTENSIONS);
+    hg_input in = hg_input_of(der), signed_part, part, begins;
+    hg_bytes scheme;
+    take_element(&in, &signed_part);
+    take_element(&signed_part, &signed_part);
+    for (int i = 0; i < 3; i++) { /* the signature's algorithm, the issuer and the validity */
+        take_tagged(&signed_part, SEQUENCE, &part);
+    }
+    take_element(&part, &begins);
+    certificate->ends = take_time(&part);
 
-    hg_input uri = find_uri(take_element(&extensions, NULL));
-    bool ours = hg_equal(hg_take_until(&uri, "://"), hg_text("harrowgate"));
-    certificate->host = hg_take_until(&uri, "/");
-    certificate->path = hg_take_until(&uri, "?");
-    certificate->query = hg_take_until(&uri, "#");
-    certificate->fragment = uri.rest;
+    take_tagged(&signed_part, SEQUENCE, &part);
+    find_entry(&part, COMMON_NAME, 2);
+    take_element(&part, &part);
+    certificate->name = part.rest;
+
+    take_tagged(&signed_part, EXTENSIONS, &part);
+    take_element(&part, &part);
+    find_entry(&part, ALTERNATIVE_NAMES, 1);
+    take_tagged(&part, OCTET_STRING, &part);
+    take_element(&part, &part);
+    take_tagged(&part, URI, &part);
+    hg_take_until(&part, "://", &scheme);
+    hg_take_until(&part, "/", &certificate->host);
+    hg_take_until(&part, "?", &certificate->path);
+    hg_take_until(&part, "#", &certificate->query);
+    certificate->fragment = part.rest;
     certificate->issued_ns = number_in(certificate, "issued");
     certificate->began_ns = hg_max(certificate->issued_ns, number_in(certificate, "renewed"));
     certificate->began = (uint32_t)hg_divide(certificate->began_ns, 1000000000);
-    return ours && certificate->issued_ns != 0 && in.rest.size == 0;
+    return hg_is_text(scheme, "harrowgate") && certificate->issued_ns != 0 && in.rest.size == 0;
 }
 
 bool hg_take_field(hg_input *fields, hg_bytes *key, hg_bytes *value) {
     bool any = fields->rest.size > 0;
-    hg_input field = hg_input_of(hg_take_until(fields, "&"));
-    *key = hg_take_until(&field, "=");
+    hg_input field = {.overrun = false};
+    hg_take_until(fields, "&", &field.rest);
+    hg_take_until(&field, "=", key);
     *value = field.rest;
     return any;
 }
@@ -130,7 +127,7 @@ bool hg_find_field(const hg_certificate *certificate, const char *key, size_t in
     hg_input parts[] = {hg_input_of(certificate->query), hg_input_of(certificate->fragment)};
     for (size_t i = 0; i < 2; i++) {
         for (hg_bytes found; hg_take_field(&parts[i], &found, value);) {
-            if (hg_equal(found, hg_text(key)) && index-- == 0) {
+            if (hg_is_text(found, key) && index-- == 0) {
                 return true;
             }
         }

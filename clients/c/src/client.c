@@ -46,18 +46,11 @@ void hg_random(const hg_client *c, uint8_t *out, size_t size) {
 uint32_t hg_random_below(const hg_client *c, uint32_t limit) {
     uint8_t bytes[4];
     hg_random(c, bytes, sizeof bytes);
-    return limit == 0 ? 0 : (uint32_t)hg_number_at(bytes, sizeof bytes) % limit;
+    return limit == 0 ? 0 : hg_u32_at(bytes) % limit;
 }
 
 uint32_t hg_up_to(const hg_client *c, uint32_t ms) {
     return ms - hg_random_below(c, ms / 2);
-}
-
-uint64_t hg_short_hash(const hg_client *c, hg_bytes data) {
-    const hg_platform *platform = c->config.platform;
-    uint8_t hash[HG_SHA256_SIZE];
-    platform->sha256(platform->context, data, hash);
-    return hg_number_at(hash, 8);
 }
 
 bool hg_dispatch(hg_client *c, uint8_t type, hg_bytes body) {
@@ -84,17 +77,28 @@ bool hg_dispatch(hg_client *c, uint8_t type, hg_bytes body) {
 void hg_greeted(hg_client *c, const hg_greeting *greeting) {
     c->seen = greeting->commit;
     if (memcmp(c->cluster, greeting->cluster, HG_ID_SIZE) != 0) {
-        memcpy(c->cluster, greeting->cluster, HG_ID_SIZE);
+        hg_copy_id(c->cluster, greeting->cluster);
         hg_drop_ticket(c);
         hg_position_forget(c);
         hg_writer_change_cluster(c, greeting->uptime_ms);
     }
 }
 
-static bool has_platform(const hg_platform *p) {
-    return p != NULL && p->now_ms && p->random && p->sha256 && p->gcm_seal && p->gcm_open && p->flash_read &&
-           p->flash_program && p->flash_erase && p->udp_send && p->udp_receive && p->tls_open &&
-           p->tls_read && p->tls_peer && p->tls_write && p->tls_export && p->tls_close && p->certificates;
+#define CALL(name) offsetof(hg_platform, name)
+
+static bool has_platform(const hg_platform *platform) {
+    static const uint8_t needed[] = {
+        CALL(now_ms),     CALL(random),        CALL(sha256),      CALL(gcm_seal),  CALL(gcm_open),
+        CALL(flash_read), CALL(flash_program), CALL(flash_erase), CALL(udp_send),  CALL(udp_receive),
+        CALL(tls_open),   CALL(tls_read),      CALL(tls_peer),    CALL(tls_write), CALL(tls_export),
+        CALL(tls_close),  CALL(certificates)};
+    bool has = platform != NULL;
+    for (size_t i = 0; has && i < sizeof needed; i++) {
+        void (*call)(void);
+        memcpy(&call, (const uint8_t *)platform + needed[i], sizeof call);
+        has = call != NULL;
+    }
+    return has;
 }
 
 static bool can_write(const hg_config *config) {
@@ -106,11 +110,14 @@ static bool can_write(const hg_config *config) {
            (uint64_t)p->sector_size * p->sector_count <= INT32_MAX;
 }
 
-static bool can_listen(const hg_client *c) {
+/* Tells whether the configuration allows it. */
+static bool prepare_to_listen(hg_client *c) {
     const hg_config *config = &c->config;
     const hg_platform *p = config->platform;
-    size_t name = hg_position_name(c).size;
-    return strlen(config->command_prefix) <= HG_MAX_TOPIC && name >= 1 && name <= HG_MAX_POSITION_NAME &&
+    c->prefix = hg_text(config->command_prefix);
+    c->position_name = hg_text(config->position_name != NULL ? config->position_name : "commands");
+    size_t name = c->position_name.size;
+    return c->prefix.size <= HG_MAX_TOPIC && name >= 1 && name <= HG_MAX_POSITION_NAME &&
            config->command_buffer != NULL && config->command_buffer_size >= HG_COMMAND_BUFFER(0) &&
            config->check_seconds <= LONGEST_CHECK_S && (unsigned)config->wake <= HG_WAKE_BY_TCP &&
            (config->wake != HG_WAKE_BY_TCP || (p->tcp_open && p->tcp_write && p->tcp_read && p->tcp_close));
@@ -135,7 +142,7 @@ hg_status hg_open(hg_client *client, const hg_config *config) {
     client->config = *config;
     client->stopped = true;
     if (!has_platform(config->platform) || !can_write(config) ||
-        (hg_reader_is_on(client) && !can_listen(client)) ||
+        (hg_reader_is_on(client) && !prepare_to_listen(client)) ||
         (config->renewal_buffer != NULL && !can_renew(config))) {
         return HG_ERR_CONFIG;
     }
@@ -167,8 +174,8 @@ void hg_close(hg_client *client) {
 static void receive(hg_client *c) {
     hg_datagram_receive(c);
     hg_stream_receive(c);
-    for (size_t i = 0; i < HG_LINES; i++) {
-        hg_line_receive(c, &c->posts[i]);
+    for (hg_post *post = c->posts; post < c->posts + HG_LINES; post++) {
+        hg_line_receive(c, post);
     }
 }
 

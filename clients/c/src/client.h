@@ -26,8 +26,6 @@ void hg_random(const hg_client *c, uint8_t *out, size_t size);
 uint32_t hg_random_below(const hg_client *c, uint32_t limit);
 /* Returns from half of a duration to the whole. */
 uint32_t hg_up_to(const hg_client *c, uint32_t ms);
-/* The first eight bytes of a SHA-256. */
-uint64_t hg_short_hash(const hg_client *c, hg_bytes data);
 /* Passes on an answer to an errand, which came by either way. Returns false if it is malformed. */
 bool hg_dispatch(hg_client *c, uint8_t type, hg_bytes body);
 void hg_greeted(hg_client *c, const hg_greeting *greeting);
@@ -53,6 +51,8 @@ void hg_reader_resume(hg_client *c);
 void hg_reader_tend(hg_client *c);
 /* Gives a reason to read: there may be commands up to that commit number. */
 void hg_reader_hear(hg_client *c, uint64_t newest);
+/* The same, without a commit number. */
+void hg_reader_look(hg_client *c);
 bool hg_reader_is_caught_up(const hg_client *c);
 /* Reports that, and leaves the commands alone for a while. */
 void hg_reader_refused(hg_client *c, hg_status cause);
@@ -66,7 +66,6 @@ void hg_reader_take_brought(hg_client *c, hg_bytes body, uint64_t asked_at);
 bool hg_reader_event(hg_client *c, hg_event *event);
 
 /* position.c */
-hg_bytes hg_position_name(const hg_client *c);
 void hg_position_tend(hg_client *c);
 /* Has the position opened again, before anything more is read. */
 void hg_position_forget(hg_client *c);

@@ -16,7 +16,7 @@ static void make_label(hg_client *c) {
     uint8_t seed[16], hash[8];
     hg_set_number(seed, 8, c->pass.certificate);
     hg_set_number(seed + 8, 8, c->link.date_offset != 0 ? hg_date(c) / SECONDS_IN_A_DAY : 0);
-    hg_set_number(hash, sizeof hash, hg_short_hash(c, hg_bytes_of(seed, sizeof seed)));
+    hg_set_number(hash, sizeof hash, hg_short_hash(c->config.platform, hg_bytes_of(seed, sizeof seed)));
     hg_output out = hg_output_to((uint8_t *)c->connection.label, sizeof c->connection.label);
     hg_put_string(&out, "harrowgate-device/");
     hg_put_hex(&out, hg_bytes_of(hash, sizeof hash));

@@ -104,14 +104,13 @@ static bool is_echoed(const hg_sent *sent, const uint8_t *echo) {
 
 /* A registration to be woken may be answered at any time, and any other request only for a while. */
 static hg_sent *find_request(hg_client *c, const uint8_t *echo, hg_post **post) {
-    for (size_t i = 0; i < HG_LINES; i++) {
-        if (is_echoed(&c->posts[i].sent, echo)) {
-            *post = &c->posts[i];
-            return &c->posts[i].sent;
+    for (hg_post *p = c->posts; p < c->posts + HG_LINES; p++) {
+        if (is_echoed(&p->sent, echo)) {
+            *post = p;
+            return &p->sent;
         }
     }
-    for (size_t i = 0; i < HG_SENT; i++) {
-        hg_sent *sent = &c->datagrams.sent[i];
+    for (hg_sent *sent = c->datagrams.sent; sent < c->datagrams.sent + HG_SENT; sent++) {
         if (is_echoed(sent, echo) && (uint32_t)c->now - sent->at <= ANSWERABLE_MS) {
             return sent;
         }

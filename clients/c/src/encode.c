@@ -87,7 +87,6 @@ bool hg_is_topic(hg_bytes topic) {
 }
 
 void hg_encode_write(const hg_platform *platform, hg_output *out, hg_bytes topic, hg_bytes payload) {
-    uint8_t hash[HG_SHA256_SIZE];
     size_t start = out->size;
     hg_put_u64(out, 0);
     hg_put_u32(out, payload.size);
@@ -95,8 +94,8 @@ void hg_encode_write(const hg_platform *platform, hg_output *out, hg_bytes topic
     hg_put_text(out, topic);
     hg_put(out, payload);
     if (!out->overrun) {
-        platform->sha256(platform->context, hg_bytes_of(out->data + summed, out->size - summed), hash);
-        hg_set_number(out->data + start, 8, hg_number_at(hash, 8));
+        hg_bytes content = hg_bytes_of(out->data + summed, out->size - summed);
+        hg_set_number(out->data + start, 8, hg_short_hash(platform, content));
     }
 }
 

@@ -8,17 +8,13 @@ enum {
     READS_IN_A_POLL = 16
 };
 
-static unsigned number_of(const hg_client *c, const hg_post *post) {
-    return (unsigned)(post - c->posts);
-}
-
 int hg_line_send(hg_client *c, hg_post *post, const hg_frame *frame) {
     const hg_platform *platform = c->config.platform;
     if (!post->line_open) {
         post->line_open = true;
         post->line_begun = false;
         post->got = 0;
-        if (!platform->tcp_open(platform->context, number_of(c, post), post->edge)) {
+        if (!platform->tcp_open(platform->context, post->number, post->edge)) {
             return HG_IO_CLOSED;
         }
     }
@@ -26,7 +22,7 @@ int hg_line_send(hg_client *c, hg_post *post, const hg_frame *frame) {
     c->packet[0] = OPENING;
     hg_set_number(c->packet + 1, LENGTH, size);
     size_t from = post->line_begun ? 1 : 0;
-    int sent = platform->tcp_write(platform->context, number_of(c, post),
+    int sent = platform->tcp_write(platform->context, post->number,
                                    hg_bytes_of(c->packet + from, HG_LINE_PREFIX + size - from));
     post->line_begun = post->line_begun || sent > 0;
     return sent;
@@ -53,10 +49,10 @@ void hg_line_receive(hg_client *c, hg_post *post) {
             in_packet = true;
             continue;
         }
-        int got = whole > LENGTH + HG_MAX_DATAGRAM
-                      ? HG_IO_CLOSED
-                      : platform->tcp_read(platform->context, number_of(c, post), buffer + post->got,
-                                           whole - post->got);
+        int got =
+            whole > LENGTH + HG_MAX_DATAGRAM
+                ? HG_IO_CLOSED
+                : platform->tcp_read(platform->context, post->number, buffer + post->got, whole - post->got);
         if (got < 0) {
             hg_post_fail(c, post);
         }
@@ -72,6 +68,6 @@ void hg_line_close(hg_client *c, hg_post *post) {
     const hg_platform *platform = c->config.platform;
     if (post->line_open) {
         post->line_open = false;
-        platform->tcp_close(platform->context, number_of(c, post));
+        platform->tcp_close(platform->context, post->number);
     }
 }

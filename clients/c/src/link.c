@@ -123,9 +123,10 @@ void hg_errand_refused(hg_client *c, unsigned errand) {
 }
 
 void hg_link_retry_reads(hg_client *c) {
-    for (unsigned i = 0; i < HG_ERRANDS; i++) {
-        hg_errand *e = &c->link.errands[i];
-        e->due = e->put_off && !e->awaited ? c->now : e->due;
+    for (hg_errand *e = c->link.errands; e < c->link.errands + HG_ERRANDS; e++) {
+        if (e->put_off && !e->awaited) {
+            e->due = c->now;
+        }
         e->put_off = false;
     }
 }
@@ -178,9 +179,9 @@ void hg_link_stream_opened(hg_client *c) {
     link->edge = c->connection.edge;
     link->probes = 0;
     link->probe_at = c->now;
-    for (unsigned i = 0; i < HG_ERRANDS; i++) {
-        if (link->errands[i].active && prefers_stream(c, &link->errands[i])) {
-            repeat_now(c, &link->errands[i]);
+    for (hg_errand *e = link->errands; e < link->errands + HG_ERRANDS; e++) {
+        if (e->active && prefers_stream(c, e)) {
+            repeat_now(c, e);
         }
     }
 }
@@ -189,9 +190,9 @@ void hg_link_stream_closed(hg_client *c) {
     hg_link *link = &c->link;
     link->misses =
         (uint8_t)hg_at_most(link->misses, MISSES_TO_DIAL - 1); /* datagrams get one try before a dial */
-    for (unsigned i = 0; i < HG_ERRANDS; i++) {
-        if (link->errands[i].active && link->errands[i].awaited && link->errands[i].on_stream) {
-            repeat_now(c, &link->errands[i]);
+    for (hg_errand *e = link->errands; e < link->errands + HG_ERRANDS; e++) {
+        if (e->active && e->awaited && e->on_stream) {
+            repeat_now(c, e);
         }
     }
 }
@@ -205,9 +206,9 @@ static void send_copy(hg_client *c, unsigned errand) {
     } else if (errand == HG_ERRAND_POSITION) {
         hg_position_frame(c, &frame);
     } else if (on_stream) {
-        hg_encode_fetch(&frame, hg_reader_next_id(c), &c->reader.place, hg_text(c->config.command_prefix));
+        hg_encode_fetch(&frame, hg_reader_next_id(c), &c->reader.place, c->prefix);
     } else {
-        hg_encode_collect(&frame, hg_reader_next_id(c), &c->reader.place, hg_text(c->config.command_prefix));
+        hg_encode_collect(&frame, hg_reader_next_id(c), &c->reader.place, c->prefix);
         hg_datagram_pad(c, &frame);
     }
     if (c->stopped) {

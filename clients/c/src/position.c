@@ -3,10 +3,6 @@
  * has lost. */
 #include "client.h"
 
-hg_bytes hg_position_name(const hg_client *c) {
-    return hg_text(c->config.position_name != NULL ? c->config.position_name : "commands");
-}
-
 void hg_position_tend(hg_client *c) {
     hg_reader *r = &c->reader;
     if ((r->made == 0 || r->owed) && !c->link.errands[HG_ERRAND_POSITION].active) {
@@ -23,10 +19,8 @@ void hg_position_forget(hg_client *c) {
 
 void hg_position_frame(const hg_client *c, hg_frame *frame) {
     const hg_reader *r = &c->reader;
-    hg_position position = {.id = r->position_id,
-                            .name = hg_position_name(c),
-                            .prefix = hg_text(c->config.command_prefix),
-                            .made = HG_MADE_WHENEVER};
+    hg_position position = {
+        .id = r->position_id, .name = c->position_name, .prefix = c->prefix, .made = HG_MADE_WHENEVER};
     if (r->made != 0) {
         position.made = r->made;
         position.place = r->place;
@@ -58,7 +52,7 @@ void hg_position_take(hg_client *c, const hg_positioned *answer) {
         hg_position_forget(c);
     } else if (!opening && answer->result == HG_RESULT_INVALID) {
         r->owed = false; /* the place is of a lost history, and a fetch will say where to go on */
-        hg_reader_hear(c, HG_NEWEST_UNKNOWN);
+        hg_reader_look(c);
     } else {
         hg_reader_refused(c, answer->result == HG_RESULT_FORBIDDEN ? HG_ERR_FORBIDDEN : HG_ERR_POSITION);
     }

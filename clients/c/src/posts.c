@@ -26,6 +26,10 @@ unsigned hg_posts_count(const hg_client *c) {
     return woken ? (unsigned)hg_min(c->config.edge_count, HG_LINES) : 0;
 }
 
+static const hg_post *end_of_posts(const hg_client *c) {
+    return c->posts + hg_posts_count(c);
+}
+
 static unsigned check_seconds(const hg_client *c) {
     if (c->config.check_seconds != 0) {
         return c->config.check_seconds;
@@ -38,8 +42,8 @@ static bool is_standing(const hg_post *post) {
 }
 
 static bool any_is_standing(const hg_client *c) {
-    for (unsigned i = 0; i < hg_posts_count(c); i++) {
-        if (is_standing(&c->posts[i])) {
+    for (const hg_post *other = c->posts; other < end_of_posts(c); other++) {
+        if (is_standing(other)) {
             return true;
         }
     }
@@ -47,8 +51,8 @@ static bool any_is_standing(const hg_client *c) {
 }
 
 static bool has_post_at(const hg_client *c, uint8_t edge) {
-    for (unsigned i = 0; i < hg_posts_count(c); i++) {
-        if (c->posts[i].edge == edge) {
+    for (const hg_post *other = c->posts; other < end_of_posts(c); other++) {
+        if (other->edge == edge) {
             return true;
         }
     }
@@ -75,16 +79,18 @@ static bool is_lead_current(const hg_client *c) {
 
 void hg_posts_resume(hg_client *c) {
     uint8_t edge = c->link.edge;
-    for (unsigned i = 0; i < HG_LINES; i++) {
-        c->posts[i] = (hg_post){.edge = edge, .failing_since = HG_NEVER};
+    for (uint8_t i = 0; i < HG_LINES; i++) {
+        hg_post *post = &c->posts[i];
+        post->number = i;
+        post->edge = edge;
+        post->failing_since = HG_NEVER;
         edge = hg_edge_after(c, edge);
     }
     c->unwoken.since = HG_NEVER;
 }
 
 void hg_posts_restart(hg_client *c) {
-    for (unsigned i = 0; i < hg_posts_count(c); i++) {
-        hg_post *post = &c->posts[i];
+    for (hg_post *post = c->posts; post < end_of_posts(c); post++) {
         post->sent.live = false;
         post->spread = false;
         forget_edge(c, post);
@@ -100,10 +106,11 @@ void hg_post_fail(hg_client *c, hg_post *post) {
     c->datagrams.marks[post->edge] = 0; /* it may restart */
     if (post->failing_since == HG_NEVER) {
         post->failing_since = c->now;
-        for (unsigned i = 0; i < hg_posts_count(c); i++) { /* the device's own link may have changed */
-            if (c->posts[i].state == HG_POST_REGISTERED) {
-                c->posts[i].spread = false;
-                enter(c, &c->posts[i], HG_POST_REGISTERED, 0);
+        for (hg_post *other = c->posts; other < end_of_posts(c);
+             other++) { /* the device's own link may have changed */
+            if (other->state == HG_POST_REGISTERED) {
+                other->spread = false;
+                enter(c, other, HG_POST_REGISTERED, 0);
             }
         }
     }
@@ -131,7 +138,7 @@ static uint32_t patience(const hg_client *c) {
 static void rest(hg_client *c, hg_post *post) {
     uint32_t every = check_seconds(c) * HG_SECOND;
     if (!post->spread) {
-        every = every * (uint32_t)(post - c->posts + 1) / HG_LINES;
+        every = every * (post->number + 1U) / HG_LINES;
     }
     post->spread = true;
     enter(c, post, HG_POST_REGISTERED, every);
@@ -147,10 +154,10 @@ void hg_post_echoed(hg_client *c, hg_post *post) {
 static int send_listen(hg_client *c, hg_post *post, unsigned seconds) {
     const hg_platform *platform = c->config.platform;
     hg_frame frame;
-    hg_listen listen = {.id = (uint32_t)(post - c->posts),
+    hg_listen listen = {.id = post->number,
                         .place = c->reader.place,
                         .seconds = (uint16_t)seconds,
-                        .prefix = hg_text(c->config.command_prefix),
+                        .prefix = c->prefix,
                         .leads = c->lead.post == post};
     hg_encode_listen(&frame, &listen);
     if (by_tcp(c)) {
@@ -169,8 +176,8 @@ void hg_posts_close(hg_client *c) {
     if (lead != NULL && !by_tcp(c)) {
         send_listen(c, lead, 0);
     }
-    for (size_t i = 0; i < HG_LINES; i++) {
-        hg_line_close(c, &c->posts[i]);
+    for (hg_post *post = c->posts; post < c->posts + HG_LINES; post++) {
+        hg_line_close(c, post);
     }
 }
 
@@ -227,11 +234,11 @@ static void take_news(hg_client *c, hg_post *post, const hg_news *news) {
 
 /* The other edges hold their wake-ups back for a moment, so that the device can call them off. */
 static void call_off_standbys(hg_client *c) {
-    for (unsigned i = 0; i < hg_posts_count(c) && !by_tcp(c); i++) {
-        if (c->posts[i].state == HG_POST_REGISTERED && c->posts[i].is_short) {
+    for (const hg_post *other = c->posts; other < end_of_posts(c) && !by_tcp(c); other++) {
+        if (other->state == HG_POST_REGISTERED && other->is_short) {
             hg_frame frame;
-            hg_encode_have(&frame, i, c->reader.next.commit);
-            hg_datagram_send(c, &frame, c->posts[i].edge, HG_PROBE);
+            hg_encode_have(&frame, other->number, c->reader.next.commit);
+            hg_datagram_send(c, &frame, other->edge, HG_PROBE);
         }
     }
 }
@@ -279,7 +286,7 @@ static void read_unwoken(hg_client *c) {
     if (c->unwoken.since == HG_NEVER) {
         c->unwoken.since = c->now;
     } else if (hg_is_due(c, c->unwoken.read_at)) {
-        hg_reader_hear(c, HG_NEWEST_UNKNOWN);
+        hg_reader_look(c);
         hg_wake_at(c, c->now);
     } else {
         return;
@@ -290,8 +297,7 @@ static void read_unwoken(hg_client *c) {
 }
 
 void hg_posts_tend(hg_client *c) {
-    for (unsigned i = 0; i < hg_posts_count(c); i++) {
-        hg_post *post = &c->posts[i];
+    for (hg_post *post = c->posts; post < end_of_posts(c); post++) {
         if (post->state != HG_POST_IDLE && hg_is_due(c, post->due)) {
             time_out(c, post);
         }
@@ -310,8 +316,8 @@ void hg_posts_tend(hg_client *c) {
 }
 
 bool hg_posts_are_busy(const hg_client *c) {
-    for (unsigned i = 0; i < hg_posts_count(c); i++) {
-        if (c->posts[i].state != HG_POST_IDLE && c->posts[i].state != HG_POST_REGISTERED) {
+    for (const hg_post *other = c->posts; other < end_of_posts(c); other++) {
+        if (other->state != HG_POST_IDLE && other->state != HG_POST_REGISTERED) {
             return true;
         }
     }

@@ -27,7 +27,7 @@ void hg_reader_resume(hg_client *c) {
     if (!hg_reader_is_on(c)) {
         return;
     }
-    uint32_t subject = hg_crc32(hg_crc32(0, hg_text(c->config.command_prefix)), hg_position_name(c));
+    uint32_t subject = hg_crc32(hg_crc32(0, c->prefix), c->position_name);
     if (r->subject != subject) {
         *r = (hg_reader){.subject = subject, .handed = r->handed};
     }
@@ -36,6 +36,10 @@ void hg_reader_resume(hg_client *c) {
 
 void hg_reader_hear(hg_client *c, uint64_t newest) {
     c->reader.newest = hg_max(c->reader.newest, newest);
+}
+
+void hg_reader_look(hg_client *c) {
+    c->reader.newest = HG_NEWEST_UNKNOWN;
 }
 
 static bool is_fetching(const hg_client *c) {
@@ -53,7 +57,7 @@ bool hg_reader_is_caught_up(const hg_client *c) {
 void hg_reader_refused(hg_client *c, hg_status cause) {
     hg_errand_stop(c, HG_ERRAND_FETCH);
     hg_errand_stop(c, HG_ERRAND_POSITION);
-    hg_reader_hear(c, HG_NEWEST_UNKNOWN);
+    hg_reader_look(c);
     c->reader.resume_at = hg_after(c, HG_HOUR);
     hg_report(c, cause);
 }
@@ -93,7 +97,7 @@ void hg_reader_opened(hg_client *c, const hg_place *position) {
     if (r->owed) {
         withhold(r, position->commit, r->place.commit);
     }
-    hg_reader_hear(c, HG_NEWEST_UNKNOWN);
+    hg_reader_look(c);
 }
 
 static void take_refusal(hg_client *c, const hg_delivery *d) {
@@ -143,7 +147,9 @@ static bool take_records(hg_client *c, const hg_delivery *d, bool cut, uint64_t 
     }
     hg_errand_stop(c, HG_ERRAND_FETCH);
     r->missed = r->missed || d->released;
-    hg_reader_hear(c, d->caught_up ? 0 : HG_NEWEST_UNKNOWN);
+    if (!d->caught_up) {
+        hg_reader_look(c);
+    }
     if (!d->has_record) {
         if (d->place.commit >= r->place.commit) {
             r->place = d->place;
@@ -155,7 +161,7 @@ static bool take_records(hg_client *c, const hg_delivery *d, bool cut, uint64_t 
     uint64_t expires = life < HG_NEVER / 2 ? asked_at + life : HG_NEVER;
     if (!d->expired && c->now >= expires && !r->fetched_again) {
         r->fetched_again = true; /* it may only be that the request was slow on its way */
-        hg_reader_hear(c, HG_NEWEST_UNKNOWN);
+        hg_reader_look(c);
     } else {
         hold(c, d, cut, expires);
     }
@@ -199,7 +205,7 @@ void hg_reader_take_brought(hg_client *c, hg_bytes body, uint64_t asked_at) {
     body = keep(c, body, &cut);
     if (!hg_decode_delivery(body, cut, &d) || d.result != HG_RESULT_OK ||
         !take_records(c, &d, cut, asked_at)) {
-        hg_reader_hear(c, HG_NEWEST_UNKNOWN);
+        hg_reader_look(c);
     }
 }
 

@@ -21,7 +21,7 @@ hg_status hg_renewal_note_certificate(hg_client *c) {
     if (!hg_own_certificate(c, &own)) {
         return HG_ERR_CREDENTIAL;
     }
-    uint64_t owner = hg_short_hash(c, own.name);
+    uint64_t owner = hg_short_hash(platform, own.name);
     if (c->owner != 0 && c->owner != owner) {
         return HG_ERR_OTHER_DEVICE;
     }
@@ -33,13 +33,17 @@ hg_status hg_renewal_note_certificate(hg_client *c) {
         memset(&c->pass, 0, sizeof c->pass);
     }
     c->pass.origin = origin != 0 ? origin : c->pass.origin;
-    uint64_t hash = hg_short_hash(c, platform->certificates(platform->context)->certificates[0]);
+    uint64_t hash = hg_short_hash(platform, platform->certificates(platform->context)->certificates[0]);
     if (hash != c->pass.certificate) {
         c->pass.certificate = hash;
         c->pass.rotate_at = 0;
         c->pass.unconfirmed = own.began_ns > own.issued_ns;
         c->store.pass_misplaced = true;
         hg_drop_ticket(c);
+    }
+    if (c->renewal.doubts_date) { /* and so this certificate has only just been made */
+        c->renewal.doubts_date = false;
+        hg_set_date(c, own.began);
     }
     uint32_t life = own.ends - hg_at_most(own.began, own.ends);
     c->renewal.life = life;
@@ -82,9 +86,9 @@ static bool put_request(hg_client *c, hg_output *out) {
 static void decode_chain(hg_bytes answer, hg_output *out, hg_chain *chain) {
     hg_input in = hg_input_of(answer);
     for (chain->count = 0; chain->count < HG_MAX_CHAIN; chain->count++) {
-        hg_take_until(&in, "-----BEGIN CERTIFICATE-----");
-        hg_bytes text = hg_take_until(&in, "-----END CERTIFICATE-----");
-        if (in.overrun) {
+        hg_bytes text;
+        hg_skip_past(&in, "-----BEGIN CERTIFICATE-----");
+        if (!hg_take_until(&in, "-----END CERTIFICATE-----", &text)) {
             return;
         }
         size_t from = out->size;
@@ -99,10 +103,10 @@ static void take_answer(hg_client *c, hg_bytes answer) {
     hg_chain chain;
     hg_output out = hg_output_to(c->config.renewal_buffer, answer.size); /* over the answer itself */
     hg_input dated = hg_input_of(answer);
-    hg_take_until(&dated, "\"date_ms\":");
+    hg_skip_past(&dated, "\"date_ms\":");
     uint32_t date = (uint32_t)hg_divide(hg_take_decimal(&dated), HG_SECOND);
     bool good = !dated.overrun && !hg_contains(answer, "\"error\"");
-    if (date != 0) {
+    if (date != 0 && !r->doubts_date) {
         hg_set_date(c, date); /* by a date that is far ahead, each new certificate would be due at once */
     }
     decode_chain(answer, &out, &chain);
@@ -177,7 +181,7 @@ void hg_renewal_tend(hg_client *c) {
     if (c->config.renewal_buffer == NULL || !knows_date) {
         return;
     }
-    bool due = is_renewal_due(c);
+    bool due = is_renewal_due(c) || (r->doubts_date && n->failures >= c->config.edge_count);
     /* Errands go first, unless their dials fail, as they do once the certificate has ended. */
     bool is_free = (n->state == HG_TLS_CLOSED || hg_stream_is_idle(c)) &&
                    (n->failures > 0 || !hg_link_any(c, HG_WANTS_FIRST_TRY));

@@ -105,10 +105,11 @@ static void code_pass(coder *k, hg_pass *pass) {
     code_bytes(k, pass->keys, sizeof pass->keys);
     CODE_NUMBER(k, pass->renew);
     CODE_NUMBER(k, pass->end);
-    for (size_t i = 0; i < HG_DISTRUSTED; i++) {
-        CODE_NUMBER(k, pass->replaced[i]);
-        CODE_NUMBER(k, pass->revoked[i].edge);
-        CODE_NUMBER(k, pass->revoked[i].before);
+    uint64_t *replaced = pass->replaced;
+    for (hg_revocation *revoked = pass->revoked; revoked < pass->revoked + HG_DISTRUSTED; revoked++) {
+        code_number(k, replaced++, sizeof *replaced);
+        CODE_NUMBER(k, revoked->edge);
+        CODE_NUMBER(k, revoked->before);
     }
     CODE_NUMBER(k, pass->rotate_at);
     CODE_NUMBER(k, pass->unconfirmed);
@@ -143,10 +144,11 @@ static bool append_misplaced_pass(hg_client *c) {
 /* Saves everything in the next sector that works. */
 static bool move_on(hg_client *c) {
     const hg_platform *platform = c->config.platform;
-    uint32_t from = c->store.sector;
+    uint32_t from = c->store.sector, mark = c->store.mark;
     for (uint32_t step = 1; step < platform->sector_count; step++) {
         if (hg_store_begin_sector(&c->store, platform, (from + step) % platform->sector_count) &&
             append(c, HG_RECORD_STATE) && append_misplaced_pass(c)) {
+            hg_store_mark(platform, mark);
             return true;
         }
     }
@@ -175,7 +177,7 @@ static hg_status load(hg_client *c) {
         return status;
     }
     hg_output state = hg_output_to(c->packet, STATE_SIZE);
-    hg_output pass = hg_output_to(c->packet + STATE_SIZE, (sizeof c->packet - STATE_SIZE) / 16 * 16);
+    hg_output pass = hg_output_to(c->packet + STATE_SIZE, sizeof c->packet - STATE_SIZE);
     hg_output write = hg_output_to(c->config.write_buffer, c->config.write_buffer_size);
     if (!hg_store_read(platform, &newest[HG_RECORD_PASS], &pass, &pass) ||
         !hg_store_read(platform, &newest[HG_RECORD_STATE], &state, &write)) {

@@ -14,13 +14,14 @@ typedef enum {
 /* Where a record's body lies. Its size is 0 if there is no such record. */
 typedef struct {
     uint32_t address, size, sequence;
-    uint32_t crc; /* of the header */
+    uint32_t crc;     /* of the header */
+    uint32_t decayed; /* one more than the number of a unit that reads wrongly, or 0 */
 } hg_extent;
 
 hg_status hg_store_scan(hg_store *store, const hg_platform *platform, hg_extent newest[HG_RECORD_KINDS]);
 
-/* Reads a body again, and tells whether it is still whole. What fits goes into head, whose capacity is a
- * multiple of 16, and the rest into tail, if that has room. */
+/* Reads a body again, and tells whether it is still whole. What fits goes into head, and the rest into tail,
+ * if that has room. */
 bool hg_store_read(const hg_platform *platform, const hg_extent *body, hg_output *head, hg_output *tail);
 
 /* Appends a record of two parts to the present sector. Returns false if it has no room, or the flash has
@@ -30,5 +31,8 @@ bool hg_store_append(hg_store *store, const hg_platform *platform, hg_record_kin
 
 /* Erases a sector, and makes it the present one. The first record in it must be the state. */
 bool hg_store_begin_sector(hg_store *store, const hg_platform *platform, uint32_t sector);
+
+/* Marks a sector that was the present one, given its hg_store.mark, once the next has had its first save. */
+void hg_store_mark(const hg_platform *platform, uint32_t mark);
 
 #endif

@@ -46,7 +46,7 @@ static bool take_ticket(hg_client *c, hg_bytes body) {
         return true;
     }
     hg_drop_ticket(c);
-    memcpy(pass->cluster, c->cluster, HG_ID_SIZE);
+    hg_copy_id(pass->cluster, c->cluster);
     memcpy(pass->keys, keys, sizeof keys);
     memcpy(pass->ticket, t.ticket.data, t.ticket.size);
     pass->ticket_size = (uint16_t)t.ticket.size;
@@ -109,7 +109,7 @@ static size_t read_body(hg_client *c) {
     hg_stream *s = &c->stream;
     uint8_t *buffer = s->to_commands ? c->config.command_buffer : s->body;
     size_t capacity = s->to_commands ? c->config.command_buffer_size : sizeof s->body;
-    size_t size = (size_t)hg_number_at(s->header, 4) - 2, at = s->got - HG_FRAME_HEADER, got = 0;
+    size_t size = hg_u32_at(s->header) - 2, at = s->got - HG_FRAME_HEADER, got = 0;
     size_t kept = (size_t)hg_min(size, capacity), dropped = size - kept;
     size_t head = dropped > 0 ? kept - HG_DELIVERY_TAIL : kept;
     if (at < head) {
@@ -136,7 +136,7 @@ static size_t read_header(hg_client *c) {
     size_t got = hg_connection_read(c, s->header + s->got, HG_FRAME_HEADER - s->got);
     s->got += (uint32_t)got;
     if (s->got == HG_FRAME_HEADER) {
-        uint32_t length = (uint32_t)hg_number_at(s->header, 4);
+        uint32_t length = hg_u32_at(s->header);
         s->to_commands = s->header[5] == HG_TYPE_DELIVERY && c->link.errands[HG_ERRAND_FETCH].active;
         if (length < 2 || length > LARGEST_FRAME || s->header[4] != HG_WIRE_VERSION) {
             hg_connection_fail(c, HG_ERR_PROTOCOL);
@@ -203,7 +203,7 @@ void hg_stream_tend(hg_client *c) {
     hg_stream *s = &c->stream;
     if (c->connection.state == HG_TLS_CLOSED) {
         if ((hg_link_any(c, HG_WANTS_STREAM) || wants_ticket(c)) && hg_is_due(c, c->connection.dial_at)) {
-            *s = (hg_stream){.asks = s->asks, .ask_at = s->ask_at};
+            memset(s, 0, offsetof(hg_stream, asks));
             hg_dial(c, false);
         }
     } else if (hg_stream_is_open(c)) {

@@ -11,20 +11,24 @@ static int value_of(const char *digits, uint8_t byte) {
     return found != NULL ? (int)(found - digits) : -1;
 }
 
-hg_bytes hg_take_until(hg_input *in, const char *mark) {
+bool hg_take_until(hg_input *in, const char *mark, hg_bytes *before) {
     size_t size = strlen(mark), at = 0;
     while (at + size <= in->rest.size && memcmp(in->rest.data + at, mark, size) != 0) {
         at++;
     }
-    hg_bytes before = hg_take(in, at + size <= in->rest.size ? at : in->rest.size);
+    *before = hg_take(in, at + size <= in->rest.size ? at : in->rest.size);
     hg_skip(in, size);
-    return before;
+    return !in->overrun;
+}
+
+bool hg_skip_past(hg_input *in, const char *mark) {
+    hg_bytes before;
+    return hg_take_until(in, mark, &before);
 }
 
 bool hg_contains(hg_bytes text, const char *mark) {
     hg_input in = hg_input_of(text);
-    hg_take_until(&in, mark);
-    return !in.overrun;
+    return hg_skip_past(&in, mark);
 }
 
 uint64_t hg_take_decimal(hg_input *in) {

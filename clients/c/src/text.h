@@ -4,9 +4,10 @@
 
 #include "bytes.h"
 
-/* Takes the bytes before the first occurrence of a mark, and the mark. Without one it takes all and overruns.
- */
-hg_bytes hg_take_until(hg_input *in, const char *mark);
+/* Takes the bytes before the first occurrence of a mark, and the mark. Without one it takes all, overruns and
+ * returns false. */
+bool hg_take_until(hg_input *in, const char *mark, hg_bytes *before);
+bool hg_skip_past(hg_input *in, const char *mark);
 bool hg_contains(hg_bytes text, const char *mark);
 /* Takes digits, and the byte after them. A number that is too large wraps. */
 uint64_t hg_take_decimal(hg_input *in);

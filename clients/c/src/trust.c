@@ -55,17 +55,20 @@ uint64_t hg_origin(const hg_client *c, const hg_certificate *own) {
         return 0;
     }
     hg_parse_certificate(chain->certificates[1], &authority);
-    return hg_equal(authority.path, hg_text("v1/authority")) ? hg_hex_prefix(authority.host) : 0;
+    return hg_is_text(authority.path, "v1/authority") ? hg_hex_prefix(authority.host) : 0;
 }
 
 static uint64_t cluster_of(const hg_certificate *certificate) {
     hg_bytes id;
-    return hg_hex_prefix(hg_find_field(certificate, "cluster", 0, &id) ? id : certificate->host);
+    if (!hg_find_field(certificate, "cluster", 0, &id)) {
+        id = certificate->host;
+    }
+    return hg_hex_prefix(id);
 }
 
 static bool is_replaced(const hg_pass *pass, uint64_t cluster) {
-    for (size_t i = 0; i < HG_DISTRUSTED; i++) {
-        if (pass->replaced[i] == cluster) {
+    for (const uint64_t *id = pass->replaced; id < pass->replaced + HG_DISTRUSTED; id++) {
+        if (*id == cluster) {
             return true;
         }
     }
@@ -77,9 +80,10 @@ static bool note_replaced(hg_pass *pass, const hg_certificate *edge) {
     bool changed = false;
     hg_bytes id;
     for (size_t i = 0; i < HG_DISTRUSTED && hg_find_field(edge, "replaces", i, &id); i++) {
-        if (!is_replaced(pass, hg_hex_prefix(id))) {
+        uint64_t cluster = hg_hex_prefix(id);
+        if (!is_replaced(pass, cluster)) {
             memmove(pass->replaced + 1, pass->replaced, sizeof pass->replaced - sizeof pass->replaced[0]);
-            pass->replaced[0] = hg_hex_prefix(id);
+            pass->replaced[0] = cluster;
             changed = true;
         }
     }
@@ -117,16 +121,18 @@ static bool note_revoked(hg_pass *pass, const hg_certificate *edge) {
 
 static bool is_revoked(const hg_pass *pass, const hg_certificate *own, const hg_certificate *edge) {
     hg_input name = hg_input_of(edge->name);
-    hg_take_until(&name, "edge-");
-    uint64_t number = hg_take_decimal(&name), before = 0;
-    for (size_t i = 0; i < HG_DISTRUSTED; i++) {
-        before = pass->revoked[i].edge == number ? hg_max(before, pass->revoked[i].before) : before;
+    hg_skip_past(&name, "edge-");
+    uint32_t number = (uint32_t)hg_take_decimal(&name);
+    for (size_t i = 0;; i++) {
+        hg_revocation listed;
+        const hg_revocation *known = i < HG_DISTRUSTED ? &pass->revoked[i] : &listed;
+        if (i >= HG_DISTRUSTED && !find_revocation(own, i - HG_DISTRUSTED, &listed)) {
+            return false;
+        }
+        if (known->edge == number && edge->issued_ns < known->before) {
+            return true;
+        }
     }
-    hg_revocation listed;
-    for (size_t i = 0; find_revocation(own, i, &listed); i++) {
-        before = listed.edge == number ? hg_max(before, listed.before) : before;
-    }
-    return edge->issued_ns < before;
 }
 
 static bool note_rotation(hg_client *c, const hg_certificate *own, const hg_certificate *edge) {
@@ -147,17 +153,23 @@ static bool note_rotation(hg_client *c, const hg_certificate *own, const hg_cert
 
 /* The device's idea of the date may be far off after a reboot. It is believed only within its own
  * certificate's life, and not after a long step of the timer. */
-static bool has_ended(const hg_client *c, const hg_certificate *own, const hg_certificate *edge) {
-    bool believed = (c->link.date_offset & HG_DATE_STEADY) && hg_date(c) <= own->ends;
-    return edge->ends < hg_at_least(believed ? hg_date(c) : 0, own->began);
+static bool seems_ended(const hg_client *c, const hg_certificate *own, const hg_certificate *edge) {
+    uint32_t date = hg_date(c);
+    return (c->link.date_offset & HG_DATE_STEADY) && date <= own->ends && edge->ends < date;
 }
 
+/* An edge that only seems to have ended may bring a renewal, in which the authority has signed the date.
+ * Nothing that such an edge itself states is believed. */
 bool hg_trust_edge(hg_client *c, hg_bytes der) {
     hg_certificate own, edge;
     if (!hg_own_certificate(c, &own) || !hg_parse_certificate(der, &edge) ||
-        !hg_equal(edge.path, hg_text("v1/edge")) || is_replaced(&c->pass, cluster_of(&edge)) ||
-        is_revoked(&c->pass, &own, &edge) || has_ended(c, &own, &edge)) {
+        !hg_is_text(edge.path, "v1/edge") || is_replaced(&c->pass, cluster_of(&edge)) ||
+        is_revoked(&c->pass, &own, &edge) || edge.ends < own.began) {
         return false;
+    }
+    c->renewal.doubts_date = seems_ended(c, &own, &edge);
+    if (c->renewal.doubts_date) {
+        return c->connection.for_renewal && !c->renewal.confirming;
     }
     bool changed = note_replaced(&c->pass, &edge);
     changed = note_revoked(&c->pass, &edge) || changed;
@@ -175,7 +187,7 @@ static hg_bytes take_right(hg_input *query, hg_bytes *value) {
     for (bool edition = true; edition && hg_take_field(query, &key, value);) {
         edition = false;
         for (size_t i = 0; i < sizeof editions / sizeof editions[0]; i++) {
-            edition = edition || hg_equal(key, hg_text(editions[i]));
+            edition = edition || hg_is_text(key, editions[i]);
         }
     }
     return key;
@@ -218,7 +230,7 @@ bool hg_trust_renewal(const hg_client *c, const hg_chain *chain, hg_bytes edge_d
             continue;
         }
         if (!trusts(platform, platform->certificates(platform->context), authority) &&
-            !names(platform, &edge, authority)) {
+            (c->renewal.doubts_date || !names(platform, &edge, authority))) {
             return false;
         }
         enough = enough || !has_newer_pin || has_pin(platform, authority, newer_pin);

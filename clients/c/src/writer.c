@@ -188,7 +188,7 @@ void hg_writer_change_cluster(hg_client *c, uint64_t uptime_ms) {
 /* Notes that the registration has had a session, which is now done with. */
 static void end_session(hg_client *c, const hg_answer *answer) {
     hg_writer *w = &c->writer;
-    memcpy(w->finished, w->nonce, HG_ID_SIZE);
+    hg_copy_id(w->finished, w->nonce);
     w->next_since = hg_max(w->since, hg_max(answer->commit, answer->session));
     w->voucher_until = w->began + (uint64_t)answer->voucher_seconds * (HG_SECOND / 2);
     w->sure_until = answer->result == HG_RESULT_REGISTERED ? w->began + TAKEOVER_SAFE_MS : 0;
@@ -233,7 +233,7 @@ static void take_ending(hg_client *c, const hg_answer *answer) {
     uint64_t checksum = hg_number_at(c->config.write_buffer, 8);
     if (known && answer->receipt.through == 0 && answer->receipt.digest == 0) {
         if (answer->receipt.session != 0) {
-            memcpy(c->writer.finished, c->writer.nonce, HG_ID_SIZE);
+            hg_copy_id(c->writer.finished, c->writer.nonce);
         }
         unbind_write(c);
     } else if (known && answer->receipt.through == 1 &&

@@ -338,12 +338,12 @@ static void the_least_sector_holds_the_largest_write_and_ticket(void) {
     CHECK(hg_open(&d.client, &config) == HG_ERR_TOO_LARGE);
 }
 
-static void a_decayed_record_hides_no_later_one(void) {
+static void a_decayed_bit_loses_nothing(void) {
     begin(__func__, HG_WAKE_BY_WRITES, false, true);
     for (int i = 0; i < 3; i++) {
         write_reading(HG_STORED);
     }
-    for (size_t at = 0; at < d.client.store.used - 256; at++) {
+    for (size_t at = 0; at < d.client.store.used; at++) {
         flash[at] ^= 4;
         device_boot();
         CHECK(hg_last_write(&d.client).label == 3 && hg_last_write(&d.client).outcome == HG_STORED);
@@ -485,7 +485,6 @@ static hg_status open_without(uint32_t from, uint32_t to) {
     return status;
 }
 
-/* Only the last 64 bytes of a save can have been torn by a cut that let the rest be programmed. */
 static void flash_that_is_unreadable_for_one_boot_brings_no_older_state_back(void) {
     for (uint64_t readings = 1; readings < 40; readings += 6) {
         begin(__func__, HG_WAKE_BY_WRITES, false, true);
@@ -494,7 +493,7 @@ static void flash_that_is_unreadable_for_one_boot_brings_no_older_state_back(voi
             write_reading(d.taken % 17 == 16 ? HG_REFUSED : HG_STORED);
         }
         uint32_t start = d.client.store.sector * SECTOR, end = start + d.client.store.used;
-        for (uint32_t from = start; from < end - 64; from += HG_FLASH_UNIT) {
+        for (uint32_t from = start; from < end; from += HG_FLASH_UNIT) {
             const uint32_t ends[] = {from + HG_FLASH_UNIT, end, start + SECTOR};
             for (size_t i = 0; i < 3 && (from == start || from + 1024 > end); i++) {
                 CHECK(open_without(from, ends[i]) == HG_ERR_FLASH ||
@@ -515,14 +514,20 @@ static void an_older_sector_that_is_partly_unreadable_stops_nothing(void) {
     CHECK(open_without(0, SECTOR / 2) == HG_OK && hg_last_write(&d.client).label == d.taken);
 }
 
-static void a_decayed_unit_before_the_last_save_stops_nothing(void) {
-    begin(__func__, HG_WAKE_BY_WRITES, false, true);
-    write_reading(HG_STORED);
-    write_reading(HG_STORED);
-    uint32_t last_save = d.client.store.used - 256;
-    for (uint32_t at = 0; at < last_save; at += HG_FLASH_UNIT) {
-        CHECK(open_without(at, at + HG_FLASH_UNIT) == HG_OK && hg_last_write(&d.client).label == 2 &&
-              hg_last_write(&d.client).outcome == HG_STORED);
+static void an_unreadable_unit_loses_nothing(void) {
+    for (int last_is_pass = 0; last_is_pass < 2; last_is_pass++) {
+        begin(__func__, HG_WAKE_BY_WRITES, false, true);
+        write_reading(HG_STORED);
+        write_reading(HG_STORED);
+        d.client.pass.revoked[0].before = 7;
+        hg_save_pass(&d.client);
+        if (!last_is_pass) {
+            write_reading(HG_STORED);
+        }
+        for (uint32_t at = 0, used = d.client.store.used; at < used; at += HG_FLASH_UNIT) {
+            CHECK(open_without(at, at + HG_FLASH_UNIT) == HG_OK && d.client.pass.revoked[0].before == 7);
+            CHECK(hg_last_write(&d.client).label == d.taken && hg_last_write(&d.client).outcome == HG_STORED);
+        }
     }
 }
 
@@ -590,17 +595,75 @@ static void cuts_in_two_boots_in_a_row_leave_a_state(void) {
     CHECK(program > LARGEST_WRITE / 64);
 }
 
+/* The first cut falls at each program of a move to the other sector, and the second in the next erase. */
+static void two_cuts_in_a_row_lose_neither_the_state_nor_the_pass(void) {
+    static unsigned variant, program;
+    for (variant = 0; variant < 8; variant++) {
+        for (program = LARGEST_WRITE / 64;; program++) {
+            begin(__func__, HG_WAKE_BY_WRITES, false, true);
+            d.client.pass.origin = 1;
+            d.client.pass.revoked[0].before = 7;
+            write_reading(HG_STORED);
+            device_publish(LARGEST_WRITE - 8);
+            w.seed += variant;
+            w.faults.error_correction = variant % 2;
+            w.faults.weak_in = program;
+            if (setjmp(w.power_cut) == 0) {
+                device_boot();
+                break;
+            }
+            w.faults.erase_spoils = true;
+            if (setjmp(w.power_cut) == 0) {
+                device_boot();
+            }
+            CHECK(!w.faults.erase_spoils);
+            boot_with_weak_cell(true);
+            CHECK(d.taken == 2 && device_is_pending() && d.client.pass.revoked[0].before == 7);
+        }
+        CHECK(program > LARGEST_WRITE / 64 + 8);
+    }
+}
+
+/* A cut falls at each program of a move. The next boot or the one after it cannot read the new sector. */
+static void a_move_that_one_boot_cannot_see_is_never_undone(void) {
+    static unsigned hidden_first, program;
+    for (hidden_first = 0; hidden_first < 2; hidden_first++) {
+        for (program = 1;; program++) {
+            begin(__func__, HG_WAKE_BY_WRITES, false, true);
+            d.client.pass.origin = 1;
+            write_reading(HG_STORED);
+            d.client.store.used = SECTOR;
+            if (!tear_reading(program)) {
+                break;
+            }
+            weak.bit = 0;
+            if (hidden_first) {
+                hg_status status = open_without(SECTOR, 2 * SECTOR);
+                uint64_t label = hg_last_write(&d.client).label;
+                device_boot();
+                CHECK(status == HG_ERR_FLASH || d.taken == label);
+            } else {
+                device_boot();
+                CHECK(open_without(SECTOR, 2 * SECTOR) == HG_ERR_FLASH ||
+                      hg_last_write(&d.client).label == d.taken);
+            }
+        }
+    }
+}
+
 static void a_write_that_one_boot_has_not_found_stays_away(void) {
-    for (unsigned program = 2;; program++) {
+    for (unsigned program = 2, found = 0;; program++) {
         begin(__func__, HG_WAKE_BY_WRITES, false, true);
         write_reading(HG_STORED);
         if (!tear_reading(program)) {
-            CHECK(program > 2);
+            CHECK(program > 3 && found == 1); /* only if the cut fell in the parity */
             return;
         }
         boot_with_weak_cell(true);
+        uint64_t taken = d.taken;
+        found += taken == 2;
         boot_with_weak_cell(false);
-        CHECK(d.taken == 1);
+        CHECK(d.taken == taken);
     }
 }
 
@@ -786,6 +849,37 @@ static void a_timer_that_jumps_past_the_edges_certificates_stops_no_device_witho
     }
 }
 
+static void jump_past_the_edges_certificates(const char *name) {
+    begin(name, HG_WAKE_BY_WRITES, false, true);
+    credential.certificates[0] =
+        make_certificate((uint8_t *)credential.certificates[0].data, "meter",
+                         "harrowgate://c1/v1/gateway?issued=1800000000000000000&topic=t", 12);
+    w.faults.udp_blocked = w.faults.edges_end_soon = true;
+    device_boot();
+    write_reading(HG_STORED);
+    sleep_for(20 * DAY);
+    write_reading(HG_STORED);
+    device_run_for(HG_MINUTE);
+    w.timer_ahead = 45 * DAY;
+}
+
+static void a_short_jump_past_the_edges_certificates_is_put_right_by_a_renewal(void) {
+    jump_past_the_edges_certificates(__func__);
+    write_reading(HG_STORED);
+    device_run_for(HG_HOUR);
+    CHECK(w.renewals == 1);
+}
+
+/* Such an edge answers with a date of its choice, but has no signer. */
+static void an_edge_that_has_ended_cannot_put_the_date_back(void) {
+    jump_past_the_edges_certificates(__func__);
+    w.faults.refusal = 1000;
+    device_publish(190);
+    device_run_for(HG_HOUR);
+    CHECK(w.renewals == 0 && hg_date(&d.client) > FIRST_DATE + 65 * 86400);
+    CHECK(!hg_trust_edge(&d.client, edge_certificate()) || d.client.connection.for_renewal);
+}
+
 static void a_command_that_is_slow_to_arrive_is_fetched_once(void) {
     begin(__func__, HG_WAKE_BY_WRITES, true, true);
     write_reading(HG_STORED);
@@ -838,6 +932,34 @@ static void an_edge_that_has_returned_soon_wakes_the_device(void) {
     }
 }
 
+/* Lays the first sector out as version 0.7.0 did, and returns how much of it is then used. */
+static uint32_t remove_parities(void) {
+    uint32_t at = 0;
+    while (flash[at] == 'H') {
+        at += (20 + hg_u32_at(flash + at + 8) + HG_FLASH_UNIT - 1) / HG_FLASH_UNIT * HG_FLASH_UNIT;
+        memmove(flash + at, flash + at + HG_FLASH_UNIT, SECTOR - at - HG_FLASH_UNIT);
+    }
+    return at;
+}
+
+static void flash_without_parities_opens_and_brings_no_older_state_back(void) {
+    begin(__func__, HG_WAKE_BY_WRITES, false, true);
+    write_reading(HG_STORED);
+    write_reading(HG_STORED);
+    uint32_t used = remove_parities();
+    static uint8_t saved[sizeof flash];
+    memcpy(saved, flash, sizeof flash);
+    for (uint32_t at = 0; at < used - 64; at += HG_FLASH_UNIT) {
+        CHECK(open_without(at, at + HG_FLASH_UNIT) == HG_ERR_FLASH ||
+              hg_last_write(&d.client).outcome == HG_STORED);
+        memcpy(flash, saved, sizeof flash);
+    }
+    device_boot();
+    CHECK(d.taken == 2 && write_reading(HG_STORED) == 1);
+    device_boot();
+    CHECK(d.taken == 3 && !device_is_pending());
+}
+
 /* Devices in the field have this layout, so no change may alter it without a new version. */
 static void the_layout_of_flash_stays(void) {
     begin(__func__, HG_WAKE_BY_WRITES, true, true);
@@ -848,7 +970,9 @@ static void the_layout_of_flash_stays(void) {
     c->reader = (hg_reader){17, {18, 19, 20}, 21, 22, true, 23, 24, false, .newest = 0};
     c->pass = (hg_pass){{25}, 26, {27}, 28, 29, 1, {30}, {31}, {{32, 33}}, 34, true, 0};
     hg_save_pass(c);
-    CHECK(c->store.used == 496 && hg_crc32(0, hg_bytes_of(flash, c->store.used)) == 0x10aa195f);
+    CHECK(c->store.used == 496 + 2 * HG_FLASH_UNIT);
+    CHECK(hg_crc32(0, hg_bytes_of(flash, c->store.used)) == 0xe5975a26);
+    CHECK(remove_parities() == 496 && hg_crc32(0, hg_bytes_of(flash, 496)) == 0x10aa195f);
 }
 
 int main(void) {
@@ -873,7 +997,7 @@ int main(void) {
     division_agrees_with_the_compiler_s();
     a_topic_is_utf8_without_controls();
     the_least_sector_holds_the_largest_write_and_ticket();
-    a_decayed_record_hides_no_later_one();
+    a_decayed_bit_loses_nothing();
     a_half_charged_cell_doubles_nothing_however_it_reads();
     a_cell_that_reads_differently_within_a_boot_spoils_nothing();
     a_doubtful_command_never_comes_again_as_a_command();
@@ -881,10 +1005,12 @@ int main(void) {
     a_read_that_fails_in_passing_brings_no_older_state_back();
     flash_that_is_unreadable_for_one_boot_brings_no_older_state_back();
     an_older_sector_that_is_partly_unreadable_stops_nothing();
-    a_decayed_unit_before_the_last_save_stops_nothing();
+    an_unreadable_unit_loses_nothing();
     a_sector_that_a_torn_erase_has_made_unreadable_stops_nothing();
     an_unreadable_sector_that_version_0_7_began_brings_no_older_state_back();
     cuts_in_two_boots_in_a_row_leave_a_state();
+    two_cuts_in_a_row_lose_neither_the_state_nor_the_pass();
+    a_move_that_one_boot_cannot_see_is_never_undone();
     a_write_that_one_boot_has_not_found_stays_away();
     a_write_that_was_given_up_is_never_pending_again();
     new_flash_runs_no_confirmed_command_after_a_salvage();
@@ -897,10 +1023,13 @@ int main(void) {
     a_timer_that_jumps_ahead_stops_nothing();
     a_timer_that_jumps_past_the_edges_certificates_is_put_right_by_the_ticket();
     a_timer_that_jumps_past_the_edges_certificates_stops_no_device_without_udp();
+    a_short_jump_past_the_edges_certificates_is_put_right_by_a_renewal();
+    an_edge_that_has_ended_cannot_put_the_date_back();
     a_command_that_is_slow_to_arrive_is_fetched_once();
     checks_that_all_fall_due_in_a_sleep_are_spread_again();
     a_write_by_tls_does_not_wait_for_the_signer();
     an_edge_that_has_returned_soon_wakes_the_device();
+    flash_without_parities_opens_and_brings_no_older_state_back();
     the_layout_of_flash_stays();
     return 0;
 }

@@ -79,7 +79,9 @@ static size_t spoil(uint8_t *bytes, size_t size, size_t capacity) {
 hg_bytes edge_certificate(void) {
     static uint8_t der[512];
     const char *uri = "harrowgate://c1/v1/edge?issued=5&replaces=c0#revoked=7-9";
-    return hg_bytes_of(der, spoil(der, make_certificate(der, "edge-1", uri, 120).size, sizeof der));
+    return hg_bytes_of(
+        der,
+        spoil(der, make_certificate(der, "edge-1", uri, w.faults.edges_end_soon ? 0 : 120).size, sizeof der));
 }
 
 static void send_datagram(route to, uint8_t *datagram, size_t size) {

@@ -68,7 +68,9 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     hg_output out = hg_output_to(decoded, sizeof decoded);
     if (kind < 100) {
         decode_body(in.rest);
-        hg_put_from_base64(&out, hg_take_until(&in, "--"));
+        hg_bytes encoded;
+        hg_take_until(&in, "--", &encoded);
+        hg_put_from_base64(&out, encoded);
     } else if (kind < 150) {
         meet_certificate(in.rest);
     } else if (kind < 200) {

@@ -28,6 +28,7 @@ typedef struct {
     bool cut_off[EDGES]; /* from the replicas */
     bool reads_put_off;  /* at every edge */
     bool signer_frozen;
+    bool edges_end_soon;    /* their certificates, 60 days after FIRST_DATE */
     unsigned weak_in;       /* the power fails at the end of this program from now, unless it is 0 */
     bool error_correction;  /* a read fails if it has a cell that reads badly */
     bool erase_spoils;      /* the power fails in the next erase, and leaves the whole sector unreadable */
