@@ -87,7 +87,12 @@ func (l *commandCaller) connect() {
 	link := &commandLink{caller: l, frames: make(chan []byte), waiting: map[uint64]chan *wire.FleetAnswer{}}
 	link.ctx, link.cancel = context.WithCancel(l.edges.succession.within(context.Background()))
 	l.current = link
-	go link.run(l.edges.transport, l.edges.next())
+	addrs := []string{l.edges.next()}
+	if l.pulse > silentHandshake { // which is too long to wait at an edge that may be frozen
+		addrs = l.edges.upcoming()
+	}
+	dials, cancel := context.WithCancel(link.ctx)
+	go (&hedge{owner: link, cancel: cancel, frugal: true}).run(dials, l.edges.transport, addrs)
 }
 
 func (l *commandCaller) close() {
@@ -99,11 +104,21 @@ func (l *commandCaller) close() {
 	l.current, l.err = nil, ErrClosed
 }
 
-func (k *commandLink) run(transport Transport, addr string) {
-	conn, err := transport.Dial(k.ctx, addr, k)
-	if err == nil {
-		context.AfterFunc(k.ctx, func() { closeConn(conn) })
+func (k *commandLink) turnTo(addr string) {
+	l := k.caller
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.current == k {
+		l.edges.turnTo(addr)
 	}
+}
+
+func (*commandLink) arriving() {}
+
+// dialled sends the link's frames until it ends.
+func (k *commandLink) dialled(conn Conn) {
+	context.AfterFunc(k.ctx, func() { closeConn(conn) })
+	var err error
 	for err == nil {
 		select {
 		case <-k.ctx.Done():

@@ -52,7 +52,7 @@ func (n *connection) Frame(frame []byte) {
 	case wire.Frame(frame).Type() == wire.TypeWait:
 		c.edges.toldToWait(n.edge, frame)
 	case c.core.Connected():
-		c.tellConsumers(frame, n.edge)
+		c.tellConsumers(frame, n.edge, true)
 		c.edges.succeeded()
 	}
 	if !c.core.HasFinished() {

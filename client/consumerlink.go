@@ -162,7 +162,7 @@ func (c *Consumer) perform(group, i int, effects *consumer.Effects) {
 		// After a silence a listener's link or edges are more likely slow, and more handshakes would make that worse.
 		// Any other consumer needs a hedge once its silences have made it wait long for a greeting.
 		if ctx = l.edges.succession.within(ctx); i == 0 && (!c.bulk && l.silences == 0 || c.bulk && l.silences > 1) {
-			go (&hedge{stream: l.stream, frugal: c.bulk}).run(ctx, l.edges.transport, l.edges.upcoming())
+			go (&hedge{owner: l.stream, cancel: cancel, frugal: c.bulk}).run(ctx, l.edges.transport, l.edges.upcoming())
 		} else {
 			go l.stream.dial(ctx, l.edges.transport, addr)
 		}
@@ -237,6 +237,15 @@ func (s *stream) dial(ctx context.Context, transport Transport, addr string) {
 		s.Closed(err)
 	} else {
 		s.dialled(conn)
+	}
+}
+
+func (s *stream) turnTo(addr string) {
+	c := s.consumer
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s.current() {
+		c.groups[s.group][s.track].edges.turnTo(addr)
 	}
 }
 

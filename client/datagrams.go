@@ -65,7 +65,7 @@ func (c *Client) receiveDatagram(datagram []byte, shared bool) {
 		return
 	}
 	if frame := c.datagrams.Receive(c.clock(), datagram); frame != nil {
-		c.tellConsumers(frame, c.core.Memory().Edge-1)
+		c.tellConsumers(frame, c.core.Memory().Edge-1, false)
 		c.edges.succeeded()
 	}
 	if !c.core.HasFinished() {

@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -75,5 +74,5 @@ func TestAfterAnOutageAFrozenEdgeCostsAConsumerOrACommanderOnlySeconds(t *testin
 }
 
 func TestAfterAllEdgesWereSilentAFrozenOneCostsACommanderOnlySeconds(t *testing.T) {
-	knownbug.Expect(t, waitsAtFrozenEdge(t, true, false))
+	check(t, waitsAtFrozenEdge(t, true, false))
 }

@@ -6,17 +6,26 @@ import (
 	"time"
 )
 
-// silentHandshake is how long a consumer that has met many silences gives a dial to bring its first byte, before it adds another.
+// silentHandshake is how long a client that has met many silences gives a dial to bring its first byte, before it adds another.
 const silentHandshake = 4 * time.Second
 
 // A hedge is a dial of several edges. A frozen edge's kernel takes a connection, and then nothing
 // happens. So after a while the next edge is dialled too, and the first to answer is kept.
 type hedge struct {
-	stream *stream
+	owner  hedger
+	cancel context.CancelFunc // of all the dials
 	// frugal says that the link may be too slow for several handshakes, so none is added once a byte has come.
 	frugal bool
 	heard  atomic.Bool
 	winner atomic.Pointer[bet]
+}
+
+// A hedger is the [Receiver] of the dial that wins.
+type hedger interface {
+	Receiver
+	arrivalWatcher
+	turnTo(addr string)
+	dialled(Conn)
 }
 
 // A bet is the dial of one edge, and its [Receiver].
@@ -47,21 +56,17 @@ func (b *bet) dial(ctx context.Context, transport Transport) {
 	case err != nil:
 		b.Closed(err)
 	case b.wins():
-		b.stream.cancel() // the other dials
-		b.stream.dialled(conn)
+		b.cancel()
+		b.owner.dialled(conn)
 	default:
 		closeConn(conn)
 	}
 }
 
-// wins reports whether this bet is the first to have an outcome. Its edge is then the stream's.
+// wins reports whether this bet is the first to have an outcome. Its edge is then the owner's.
 func (b *bet) wins() bool {
-	if s, c := b.stream, b.stream.consumer; b.winner.CompareAndSwap(nil, b) {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		if s.current() {
-			c.groups[s.group][s.track].edges.turnTo(b.addr)
-		}
+	if b.winner.CompareAndSwap(nil, b) {
+		b.owner.turnTo(b.addr)
 	}
 	return b.winner.Load() == b
 }
@@ -69,21 +74,21 @@ func (b *bet) wins() bool {
 // Frame implements [Receiver].
 func (b *bet) Frame(frame []byte) {
 	if b.wins() {
-		b.stream.Frame(frame)
+		b.owner.Frame(frame)
 	}
 }
 
 // Closed implements [Receiver].
 func (b *bet) Closed(err error) {
 	if b.wins() {
-		b.stream.Closed(err)
+		b.owner.Closed(err)
 	}
 }
 
 // arriving implements arrivalWatcher.
 func (b *bet) arriving() {
 	if b.heard.Store(true); b.winner.Load() == b || b.frugal && b.winner.Load() == nil {
-		b.stream.arriving()
+		b.owner.arriving()
 	}
 }
 

@@ -207,7 +207,7 @@ func (c *Client) lendTicket(to *Consumer) {
 }
 
 // tellConsumers follows each frame that the client's core has taken from an edge.
-func (c *Client) tellConsumers(frame wire.Frame, edge int) {
+func (c *Client) tellConsumers(frame wire.Frame, edge int, byTLS bool) {
 	if len(c.consumers) == 0 || frame.Type() != wire.TypeAnswer {
 		return
 	}
@@ -218,7 +218,7 @@ func (c *Client) tellConsumers(frame wire.Frame, edge int) {
 	for _, consumer := range c.consumers {
 		consumer.event(func() {
 			c.lendTicket(consumer)
-			consumer.merge.Core(0).Wrote(m.Newest, slices.Index(consumer.groups[0][0].edges.addrs, c.edges.addrs[edge]))
+			consumer.merge.Core(0).Wrote(m.Newest, slices.Index(consumer.groups[0][0].edges.addrs, c.edges.addrs[edge]), byTLS)
 		})
 	}
 }

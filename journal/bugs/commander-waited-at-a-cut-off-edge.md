@@ -6,4 +6,4 @@
 - **Fix:** An edge that is cut off [closes a connection](../../docs/internals/edges.md#dismissing-clients) that awaits an answer about a fleet command.
 - **Test:** `TestACommanderDoesNotWaitAtAnEdgeThatIsCutOff` in `internal/edge`.
 - **Second fix:** A frozen edge could still take that long after an outage of the group. The commander now has two limits: one for an answer, and one for any frame, with pings. Only silent edges raise the second: `TestAfterAnOutageAFrozenEdgeCostsAConsumerOrACommanderOnlySeconds`.
-- **What remains:** After all edges have been silent for long, a frozen one can cost up to a minute, once.
+- **Third fix:** After all edges had been silent for long, a frozen one still cost up to a minute. A commander that has grown so patient now adds a dial of the next edge after 4 s without a byte, as a consumer does: `TestAfterAllEdgesWereSilentAFrozenOneCostsACommanderOnlySeconds`.

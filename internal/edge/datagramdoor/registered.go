@@ -7,10 +7,8 @@ import (
 
 	"corvale.example/harrowgate/internal/edge/datagrams"
 	"corvale.example/harrowgate/internal/edge/reads"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
-
-// longestSave is how long a listener's answer waits for a slow disk. Listeners repeat their requests after a second.
-const longestSave = 500 * time.Millisecond
 
 // send sends replies, which may have dismissals to keep. The held answers
 // are released once those are saved, on a goroutine that spawn starts.
@@ -34,7 +32,7 @@ func (c *Commands) send(ctx context.Context, replies *datagrams.Parcel, held dat
 		case <-ctx.Done():
 			return
 		case <-d.Listeners.Saved():
-		case <-time.After(longestSave):
+		case <-time.After(wire.SavedWithin): // listeners repeat their requests after a second
 		}
 		c.relay.With(func(time.Duration, *reads.Core) { c.readers.Release(held) })
 	})

@@ -1,6 +1,7 @@
 package datagrams
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -238,10 +239,10 @@ func (c *caller) release() {
 }
 
 // send lets nothing overtake an answer that is held. A listener would take a wake-up for a refusal, and pause before it asks again.
+// Nor does that answer go early, since the wake-up may be lost.
 func (c *caller) send(m wire.Message) (sent bool) {
 	defer c.readers.staged()
-	c.release()
-	return c.readers.parcel.stage(&c.way, m, Claim{})
+	return cmp.Or(c.answer, &c.readers.parcel).stage(&c.way, m, Claim{})
 }
 
 // Tell implements reads.Waker.

@@ -28,7 +28,8 @@ func (b *bench) newListener() (gateway, *Readers) {
 	return gateway{b, seal.NewSender(pass, 1, random)}, NewReaders(reads.New(reads.Config{Replicas: 1}, silentHost{}), func() {}, nil)
 }
 
-func TestAHeldAnswerIsSentOnceAndBeforeAnyWakeUp(t *testing.T) {
+// A listener that had the answer and lost the wake-up would wait on a registration that a crash can leave unsaved.
+func TestAHeldAnswerAndItsWakeUpWaitForTheSave(t *testing.T) {
 	registered, wakeUp := wire.News{Result: wire.OK, Registered: true}, wire.News{Result: wire.OK, Newest: 2, Seen: true}
 	for _, woken := range []bool{false, true} {
 		b := newBench(t)
@@ -56,8 +57,8 @@ func TestAHeldAnswerIsSentOnceAndBeforeAnyWakeUp(t *testing.T) {
 		held, left := readers.TakeHeld(), []wire.News{registered}
 		if woken {
 			c.Tell(wakeUp)
-			expect("at a wake-up", registered, wakeUp)
-			left = nil
+			expect("at a wake-up")
+			left = append(left, wakeUp)
 		}
 		readers.Release(held)
 		expect("after the save", left...)

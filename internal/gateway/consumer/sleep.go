@@ -42,6 +42,7 @@ type sleeper struct {
 	needsStream bool          // until TLS has answered, or failed
 	onStream    bool          // it has dialled since
 	writtenAt   int           // the edge that has answered a write since the last dial, or -1
+	doubtsUDP   bool          // a write has gone by TLS, and no datagram has come since
 	spareUntil  time.Duration // see spareHandshakes
 	run         int           // see busyRun
 	runAt       time.Duration
@@ -84,12 +85,13 @@ func (c *Core) Lend(now time.Duration, pass *seal.Pass) {
 }
 
 // Wrote gives the wire.Answer.Newest of one of the gateway's writes, and the edge that answered it, or -1 if the consumer does not know that one.
-func (c *Core) Wrote(newest wire.Commit, edge int) {
+func (c *Core) Wrote(newest wire.Commit, edge int, byTLS bool) {
 	if s := c.tracks[0].sleeper; s != nil && (newest != 0 || c.tracks[0].config.Wake.Way == listen.ByWrites) {
 		if edge >= 0 {
 			s.Works(edge)
 			s.writtenAt = edge
 		}
+		s.doubtsUDP = byTLS && c.tracks[0].config.Wake.Way == listen.ByWrites
 		if newest == 0 {
 			newest = unknown
 		}
@@ -108,6 +110,7 @@ func (c *Core) ReceiveDatagram(now time.Duration, line int, datagram []byte) {
 	if r.Newest > max(s.news.Newest, l.at.After) {
 		s.news = listen.News{Newest: r.Newest, Seen: r.Seen || s.news.Seen}
 	}
+	s.doubtsUDP = s.doubtsUDP && r.Frame == nil
 	if r.Frame == nil || !l.sealed || r.Brought != nil && !l.adopt(now, r.Frame, *r.Brought) {
 		return
 	}
@@ -212,7 +215,7 @@ func (s *sleeper) poll(now time.Duration, l *track) (effects Effects, deadline t
 	if s.Await(0, wire.Place{}); ready || s.seeks(l) {
 		s.Await(max(l.at.After, 1), l.awaitsFrom())
 	}
-	deadline = min(deadline, due, s.leaveAt(l))
+	deadline = min(deadline, due, s.leaveAt(l), s.dialDue(l))
 	effects.Sealed, due = s.Poll(now)
 	if l.sealed && !s.canStay(l) {
 		due = now
@@ -309,6 +312,9 @@ func (s *sleeper) choose(l *track) {
 		s.needsStream = true // UDP may be blocked, and TLS can say what is wrong
 		s.Check(l.now)
 	}
+	if l.now >= s.dialDue(l) {
+		s.needsStream = true
+	}
 	if l.unsealed = nil; s.onStream && !l.connected {
 		s.needsStream = false
 	}
@@ -329,6 +335,14 @@ func (s *sleeper) choose(l *track) {
 	case l.now >= s.leaveAt(l):
 		l.seal(ErrSilent)
 	}
+}
+
+// dialDue returns when a read gives up datagrams that are in doubt. Others get longer, or else a whole fleet would dial in each election.
+func (s *sleeper) dialDue(l *track) time.Duration {
+	if !s.doubtsUDP || !l.sealed || l.expected == 0 {
+		return Never
+	}
+	return l.awaited + s.Patience()
 }
 
 func (s *sleeper) canSeal(l *track) bool {

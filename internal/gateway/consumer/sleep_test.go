@@ -49,9 +49,10 @@ type field struct {
 	batches int
 	replies int // that the edges have sealed
 
-	short      bool           // the edges know wire.Await
-	losesQuiet bool           // the network loses quiet registrations
-	listens    map[string]int // that have arrived, by edge and ID
+	short      bool                     // the edges know wire.Await
+	losesQuiet bool                     // the network loses quiet registrations
+	listens    map[string]int           // that have arrived, by edge and ID
+	awaitedAt  map[bool][]time.Duration // when Awaits have, by whether they were quiet
 }
 
 type fieldEvent struct {
@@ -68,6 +69,7 @@ type flow struct {
 
 func newField(t *testing.T, way listen.Way, edges int, seed uint64) *field {
 	f := &field{t: t, random: rand.New(rand.NewPCG(seed, 1)), now: time.Second, last: 1, forgetsTCP: Never, forgetsUDP: Never, waiting: map[string]*func(){}, listens: map[string]int{}}
+	f.awaitedAt = map[bool][]time.Duration{}
 	f.frozen, f.udp, f.ring = make([]bool, edges), make([]flow, edges), new(seal.Ring)
 	f.core = New(Config{
 		Prefix: "commands/gateway-1234567/", KeepAlive: 210 * time.Second, Thrifty: true, Edges: edges, Random: f.random.Uint64, Rejected: errors.New("rejected"),
@@ -241,6 +243,7 @@ func (f *field) serve(s *flow, frame wire.Frame, reply func([]byte)) {
 	case frame.Type() == wire.TypeHave && have.Decode(frame.Body()) == nil:
 		f.listens[fmt.Sprint(s.edge, have.ID, "has")] = int(have.After)
 	case f.short && frame.Type() == wire.TypeAwait && listen.Decode(frame.Body()) == nil:
+		f.awaitedAt[listen.Quiet] = append(f.awaitedAt[listen.Quiet], f.now)
 		if f.listens[fmt.Sprint(s.edge, listen.ID)]++; !listen.Quiet || listen.After < f.last {
 			reply((&wire.News{Result: wire.OK, Registered: listen.After >= f.last, Newest: f.last, Seen: true, Short: true}).Append(nil))
 		}
@@ -289,13 +292,18 @@ func (f *field) serve(s *flow, frame wire.Frame, reply func([]byte)) {
 	}
 }
 
-// command commits one, and returns how long the gateway took to hear of it, or Never if a minute was not enough.
-func (f *field) command() time.Duration {
-	sent, waiting := f.now, f.waiting
+func (f *field) commit() {
+	waiting := f.waiting
 	f.last, f.waiting = f.last+1, map[string]*func(){}
 	for _, key := range slices.Sorted(maps.Keys(waiting)) {
 		(*waiting[key])()
 	}
+}
+
+// command commits one, and returns how long the gateway took to hear of it, or Never if a minute was not enough.
+func (f *field) command() time.Duration {
+	sent := f.now
+	f.commit()
 	if f.pass(time.Minute); f.heard < f.last {
 		return Never
 	}
@@ -373,7 +381,7 @@ func TestAMeterThatSleepsSendsNothingUnlessAWriteSaysThatCommandsWait(t *testing
 	f := newField(t, listen.ByWrites, 3, 1)
 	f.pass(time.Minute)
 	before := f.bytes
-	f.core.Wrote(f.last, -1)
+	f.core.Wrote(f.last, -1, false)
 	if f.pass(day); f.bytes > before {
 		t.Fatalf("it has used %d bytes", f.bytes-before)
 	}
@@ -382,7 +390,7 @@ func TestAMeterThatSleepsSendsNothingUnlessAWriteSaysThatCommandsWait(t *testing
 			f.forgetsUDP = 0
 		}
 		dials, wrote := f.dials, f.now
-		f.core.Wrote(f.last, -1)
+		f.core.Wrote(f.last, -1, false)
 		if f.pass(time.Minute); f.heard < f.last || (f.dials > dials) != blocked || !blocked && f.heardAt-wrote > 5*time.Second || f.streams[0] != nil {
 			t.Errorf("with UDP blocked (%t), it has heard %d of %d after %v and %d dials", blocked, f.heard, f.last, f.heardAt-wrote, f.dials-dials)
 		}
@@ -416,7 +424,7 @@ func TestAWritesAnswerHasAListenerRegisterAgainWithEdgesThatHaveForgottenIt(t *t
 	f.pass(time.Minute)
 	clear(f.waiting)
 	f.last++
-	f.core.Wrote(f.last, -1)
+	f.core.Wrote(f.last, -1, false)
 	f.pass(5 * time.Second)
 	if took := f.command(); took > time.Second {
 		t.Errorf("the next command took %v", took)
@@ -473,7 +481,7 @@ func TestAMeterThatSleepsCollectsAtTheEdgeThatAnsweredItsWrite(t *testing.T) {
 	for _, edge := range []int{0, 1, 2, 1, 0} {
 		f.last, f.frozen = f.last+1, []bool{edge != 0, edge != 1, edge != 2}
 		wrote := f.now
-		f.core.Wrote(f.last, edge)
+		f.core.Wrote(f.last, edge, false)
 		if f.pass(time.Minute); f.heard < f.last || f.heardAt-wrote >= time.Second {
 			t.Errorf("with only edge %d left, it has heard %d of %d after %v", edge, f.heard, f.last, f.heardAt-wrote)
 		}
@@ -481,7 +489,7 @@ func TestAMeterThatSleepsCollectsAtTheEdgeThatAnsweredItsWrite(t *testing.T) {
 }
 
 // longestWithoutUDP returns how long a command took at most from a write, with two edges frozen in turn.
-func longestWithoutUDP(t *testing.T) (longest time.Duration) {
+func longestWithoutUDP(t *testing.T, wroteByTLS bool) (longest time.Duration) {
 	for seed := range uint64(20) {
 		f := newField(t, listen.ByWrites, 3, seed)
 		f.forgetsUDP = 0
@@ -489,7 +497,7 @@ func longestWithoutUDP(t *testing.T) (longest time.Duration) {
 		for _, edge := range []int{0, 1, 2, 1, 0} {
 			f.last, f.frozen = f.last+1, []bool{edge != 0, edge != 1, edge != 2}
 			wrote := f.now
-			f.core.Wrote(f.last, edge)
+			f.core.Wrote(f.last, edge, wroteByTLS)
 			if f.pass(10 * time.Minute); f.heard < f.last {
 				t.Fatalf("with only edge %d left, it has heard %d of %d", edge, f.heard, f.last)
 			}
@@ -500,17 +508,46 @@ func longestWithoutUDP(t *testing.T) (longest time.Duration) {
 }
 
 func TestAMeterWithoutUDPDialsTheEdgeThatAnsweredItsWrite(t *testing.T) {
-	if took := longestWithoutUDP(t); took > patience+2*time.Second {
+	if took := longestWithoutUDP(t, false); took > patience+2*time.Second {
 		t.Errorf("a command took %v", took)
 	}
 }
 
 func TestAMeterWithoutUDPHasItsCommandWithinFiveSecondsOfItsWrite(t *testing.T) {
-	var shown error
-	if took := longestWithoutUDP(t); took > 5*time.Second {
-		shown = fmt.Errorf("a command took %v", took)
+	if took := longestWithoutUDP(t, true); took > 5*time.Second {
+		t.Errorf("a command took %v", took)
 	}
-	knownbug.Expect(t, shown)
+}
+
+func TestAMeterThatWroteByTLSStillCollectsByUDPWhereThatWorks(t *testing.T) {
+	f := newField(t, listen.ByWrites, 3, 1)
+	f.pass(time.Hour)
+	dials := f.dials
+	f.last += 5
+	f.core.Wrote(f.last, 0, true)
+	if f.pass(time.Minute); f.heard < f.last || f.dials > dials {
+		t.Errorf("it has heard %d of %d after %d dials", f.heard, f.last, f.dials-dials)
+	}
+}
+
+// After a crash an edge recalls the last registration that it has saved, and a listener can open the replies to only its last two.
+func TestAListenerMakesNoTwoQuietRegistrationsBeforeTheFirstIsSaved(t *testing.T) {
+	f := newField(t, listen.ByUDP, 3, 1)
+	f.short = true
+	f.pass(time.Minute)
+	for range 10 {
+		f.commit()
+		f.pass(2*oneWay + time.Millisecond)
+	}
+	quietAt := f.awaitedAt[true]
+	if len(quietAt) < 2 {
+		t.Fatalf("it has made %d quiet registrations", len(quietAt))
+	}
+	for i := 1; i < len(quietAt); i++ {
+		if gap := quietAt[i] - quietAt[i-1]; gap < wire.SavedWithin {
+			t.Errorf("one came %v after the last", gap)
+		}
+	}
 }
 
 func TestACommandByUDPTakesThreeWakeUpsItsDeliveryAndOneAnswerToARegistration(t *testing.T) {

@@ -42,6 +42,7 @@ type post struct {
 
 	quietUntil time.Duration // its next registration is quiet if it is made before then
 	quiet      bool          // its latest one was
+	sentAt     time.Duration // of that one
 	otherSlot  bool          // see slot
 
 	short shortness
@@ -128,7 +129,10 @@ func (l *Listener) register(p *post, after wire.Commit, life time.Duration) {
 	if !p.dialled && !p.sound && p.repeats == 0 {
 		l.sender.Met(p.edge, 0) // it may have restarted, or the address may now lead to another
 	}
-	p.quiet, p.quietUntil = l.now < p.quietUntil && (p.edge != l.edge || p.leads), 0 // a record or an answer still tests the link
+	// After a crash its edge may know only the registration before a recent quiet one, whose slot another quiet one would take.
+	unsaved := p.quiet && l.config.Way == ByUDP && l.now-p.sentAt < wire.SavedWithin
+	p.quiet = l.now < p.quietUntil && !unsaved && (p.edge != l.edge || p.leads) // a record or an answer still tests the link
+	p.quietUntil, p.sentAt = 0, l.now
 	p.otherSlot = p.otherSlot != p.quiet
 	m := wire.Listen{Quiet: p.quiet, ID: l.id + uint32(p.number), After: after, Seconds: uint16(life / time.Second), Prefix: []byte(l.config.Prefix)}
 	l.send(p, p.edge, l.registration(p, m).Append(nil))

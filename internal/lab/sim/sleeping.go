@@ -74,7 +74,7 @@ func (v *valve) tendSleep() {
 	// One that is woken by UDP would notice a restarted edge only after minutes, so it then writes too.
 	forgotten := v.way == listen.ByUDP && w.healed && slices.ContainsFunc(v.reached, func(run *process) bool { return run.dead })
 	if e := pick(dice, w.edges...); (v.way == listen.ByWrites || forgotten) && !e.proc.dead && !e.proc.paused {
-		v.core.Wrote(e.reads.core.Board().Newest(v.identity.Follow, nil), slices.Index(w.edges, e))
+		v.core.Wrote(e.reads.core.Board().Newest(v.identity.Follow, nil), slices.Index(w.edges, e), false)
 	}
 }
 

@@ -168,3 +168,6 @@ func (m *Collect) Decode(body []byte) error {
 	}
 	return nil
 }
+
+// SavedWithin is how long an edge allows its disk to save a registration by UDP, so that it can recall the listener after a crash.
+const SavedWithin = 500 * time.Millisecond
