@@ -1,7 +1,6 @@
 package test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
@@ -19,11 +18,10 @@ func TestKafkaGoWithAnIDOfItsOwnIsToldOfALossBelowTheEarliestOffset(t *testing.T
 	gone := c.publish(c.client("early", 1), "meters/1", "gone").Commit
 	c.dropAll(gone)
 	a.write("meter", "meters/1", "first")
-	var shown error
-	if a.kafkaGoAs("kafka-go-named", int64(gone)); c.countedLosses() == 0 {
-		shown = errors.New("it has passed a deleted record, and the edge has told nobody")
+	if a.kafkaGoAs("kafka-go-named", kafkaEarliest); c.countedLosses() != 0 {
+		t.Error("a reader that began at the first offset was told of a loss")
 	}
-	knownbug.Allow(t, shown)
+	c.must(mentions(fileText(a.kafkaGoAs("kafka-go-named", int64(gone)).outputs[0]+".log"), listOf("CRC")))
 }
 
 // See journal/bugs/truncated-though-nothing-missed.md.

@@ -57,12 +57,16 @@ type handshake struct {
 	line         []byte   // what has come, if the connection is a line: see Acceptor.Line
 }
 
+// signedCertificateTimestamp is the number of that TLS extension: see RFC 6962.
+const signedCertificateTimestamp = 18
+
 // paced returns config for handshakes that wait at the gate, between the hello and any work on it.
 func paced(config *tls.Config) *tls.Config {
 	config, choose := config.Clone(), config.GetConfigForClient
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		h, device := hello.Conn.(*Socket).transport.(*handshake), wire.DeviceIn(hello.SupportedProtos)
 		h.labelled, h.offered = device != "", hello.SupportedProtos
+		hello.Conn.(*Socket).GoHello = slices.Contains(hello.Extensions, signedCertificateTimestamp)
 		if dropping := h.acceptor.Dropping; dropping != nil && slices.Contains(hello.SupportedProtos, wire.Fallback) && dropping() {
 			h.acceptor.turnedAway.Add(1)
 			return nil, errDropping

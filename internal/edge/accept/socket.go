@@ -19,6 +19,8 @@ type Socket struct {
 	transport io.ReadWriter
 	closer    io.Closer
 	ends      recall.Ends
+	// GoHello says that its hello asked for certificate timestamps, as Go's TLS always does. OpenSSL's and Java's do not.
+	GoHello bool
 
 	// Guarded by acceptor.mu.
 	holder  *holder

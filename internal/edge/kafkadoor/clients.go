@@ -54,12 +54,18 @@ func (f *fetch) mayDropRecordsAtErrors() bool {
 	return len(topics) != 1 || int(topics[0].Shares)*len(f.door.groups.Now().Set) > 1
 }
 
-// isKafkaGo goes by that client's default id, which is PROGRAM@HOST and this suffix.
-func isKafkaGo(id string) bool { return strings.HasSuffix(id, " (github.com/segmentio/kafka-go)") }
+// isKafkaGo reports whether a request is that client's. Its reader asks in version 1, and before it asks for the versions.
+// So does old kafka-python, and under ids of their own only their TLS tells the two apart.
+func (c *conn) isKafkaGo(m *kmsg.ListOffsetsRequest) bool {
+	return isKafkaGoID(c.clientID) || c.goTLS && !c.negotiated && m.Version == 1 && !strings.HasPrefix(c.clientID, kafkaPython)
+}
+
+// isKafkaGoID reports whether an id is that client's default, which is PROGRAM@HOST and this suffix.
+func isKafkaGoID(id string) bool { return strings.HasSuffix(id, " (github.com/segmentio/kafka-go)") }
 
 // lastingID returns the part of a client id that is the same in each run. A job in a container has a new host each time.
 func lastingID(id string) string {
-	if isKafkaGo(id) {
+	if isKafkaGoID(id) {
 		id, _, _ = strings.Cut(id, "@")
 	}
 	return id

@@ -48,6 +48,7 @@ type conn struct {
 	host     string
 	java     bool // the client has said that it is Apache's
 	sarama   bool // or that it is Sarama
+	goTLS    bool // see accept.Socket.GoHello
 	end      context.CancelCauseFunc
 	refresh  func() // waits for a new catalog, once in each request
 	client   uint64 // of the present request: see wire.KafkaRequest.Client
@@ -85,7 +86,7 @@ func (d *Door) serve(ctx context.Context, secure *tls.Conn, socket *accept.Socke
 	identity, err := hub.Identify(secure)
 	c := &conn{door: d, identity: identity, end: end, entered: map[*hub.Hub]*edge.Conn{}, streams: map[partition]*stream{}, wake: make(chan struct{}, 1)}
 	c.nudges, c.astray, c.noticed = d.nudges.Load(), map[partition]time.Time{}, map[partition]wire.Commit{}
-	c.earliest = map[partition]int64{}
+	c.earliest, c.goTLS = map[partition]int64{}, socket.GoHello
 	c.host, _, _ = net.SplitHostPort(socket.RemoteAddr().String())
 	if err == nil {
 		_, err = c.enter(d.groups.Now().Home(&identity))

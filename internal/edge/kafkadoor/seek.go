@@ -169,7 +169,7 @@ func (c *conn) listOffsets(ctx context.Context, m *kmsg.ListOffsetsRequest) *kms
 		}
 	}
 	each(searches, func(search func()) { search() })
-	if isKafkaGo(c.clientID) {
+	if c.isKafkaGo(m) {
 		c.lowerForKafkaGo(m, r)
 	}
 	return r
