@@ -2,10 +2,10 @@ package test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -59,9 +59,61 @@ func TestTheReplayThatAShareAdvisesHasNoOtherSharesRecords(t *testing.T) {
 }
 
 func TestTheReplayThatASinkAdvisesHasNoRecordsThatRemainAmongDiscardedOnes(t *testing.T) {
-	var shown error
 	if replayed := replayAfterDiscard(t, 0); replayed != "lost\nlost\n" {
-		shown = fmt.Errorf("it has %q", replayed)
+		t.Errorf("it has %q", replayed)
 	}
-	knownbug.Expect(t, shown)
+}
+
+func TestTheReplayThatASinkAdvisesHasJustTheGoneRecordsOfEachGroup(t *testing.T) {
+	o, to := startCalm(t, local.Options{Replicas: 3, Edges: 1, Groups: 2}).backOffice(), t.TempDir()
+	o.background("backup", "--follow", "--to", to)
+	o.awaitBackup(to)
+	var lost []string
+	for round := range 3 {
+		for group := range 2 {
+			meter := o.client(fmt.Sprint("meter", round, wire.GroupSuffix, group), 1)
+			if o.publish(meter, "t/kept", "kept"); round > 0 {
+				lost = append(lost, fmt.Sprint("lost", 2*round+group))
+				o.publish(meter, "t/lost", lost[len(lost)-1])
+			}
+		}
+		if round == 0 {
+			o.command(o.sink("t/"))
+		}
+	}
+	o.command(argv("topics t/lost --delete --discard"))
+	_, advice := o.tryCommand(o.sink("t/")...)
+	_, flags, _ := strings.Cut(fmt.Sprint(advice), " --from BACKUP --json ")
+	o.awaitBackup(to)
+	replayed := strings.Fields(o.command(append([]string{"consume", "t/", "--from", to}, strings.Fields(flags)...)))
+	if slices.Sort(replayed); !slices.Equal(replayed, lost) {
+		t.Errorf("with %s the replay has %q", flags, replayed)
+	}
+}
+
+// The sink's cursor knows nothing of the new group. Its rows have been deleted, so no time bounds the replay.
+func TestTheReplayThatASinkAdvisesAfterASplitHasEachGoneRecordOnce(t *testing.T) {
+	o, to := startCalm(t, local.Options{Replicas: 3, Edges: 1}).backOffice(), t.TempDir()
+	o.background("backup", "--follow", "--to", to)
+	o.awaitBackup(to)
+	round := func(name string) (payloads []string) {
+		for i := range 12 {
+			payloads = append(payloads, o.store(fmt.Sprint(name, i, "-"), 1)...)
+		}
+		return payloads
+	}
+	round("copied")
+	o.command(o.sink())
+	o.db.Exec("DELETE FROM readings")
+	lost := round("lost")
+	o.splitGroup(0)
+	o.command(argv("topics t --delete --discard"))
+	round("kept")
+	_, advice := o.tryCommand(o.sink()...)
+	_, flags, _ := strings.Cut(fmt.Sprint(advice), " --from BACKUP --json ")
+	o.awaitBackup(to)
+	replayed := strings.Fields(o.command(append([]string{"consume", "--from", to}, strings.Fields(flags)...)))
+	if !slices.Equal(slices.Sorted(slices.Values(replayed)), slices.Sorted(slices.Values(lost))) {
+		t.Errorf("with %s the replay has %q", flags, replayed)
+	}
 }

@@ -7,4 +7,7 @@
 - **What failed:** An end in time alone still gave 2,336 readings twice. They were of the group that had lost nothing.
 - **Cost:** The error comes up to `--timeout` later.
 - **Test:** `TestTheReplayThatASinkAdvisesHasAnEnd`.
-- **Later:** an independent test, by a model, found that a share's replay had every share's records. It now has `--share`: `TestTheReplayThatAShareAdvisesHasNoOtherSharesRecords`. **Still open:** after a discard, the replay has the records that remain among the lost ones. The sink is not told which prefix was discarded.
+- **Later:** an independent test, by a model, found that a share's replay had every share's records. It now has `--share`: `TestTheReplayThatAShareAdvisesHasNoOtherSharesRecords`.
+- **After a discard** the replay also had the records that remain among the lost ones. It now has `--only-gone`, which reads that stretch from the cluster and leaves those out: `TestTheReplayThatASinkAdvisesHasNoRecordsThatRemainAmongDiscardedOnes`. That replay needs the cluster, and must run before the sink has released the records that remained.
+- **After a split** while the sink was stopped, an independent test, by a model, found 364 of 1,708 replayed readings in the table too. The new group's gap had all its parent's gateways, and began at 1. It now has only its own, and `--after` gives its beginning: `TestTheReplayThatASinkAdvisesAfterASplitHasEachGoneRecordOnce`. After a salvage the sink looked for the gap from the old cluster's cursor, and found none.
+- **Not chosen:** A `--commits` for each run of lost records could take millions. The discarded prefix would not cover a limit that spares some topics, and the cluster forgets it.

@@ -3,7 +3,6 @@ package consume
 import (
 	"bufio"
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -26,8 +25,15 @@ func (f *follower) printBackup(cmd *cobra.Command, prefix string) (err error) {
 	if strings.HasPrefix(prefix, wire.AuditPrefix) {
 		return errors.New("--from does not give the audit trail; read it from the cluster, or from a restored one")
 	}
+	allowed := []string{"from", "key", "since", "until", "commits", "only-gone", "share", "limit", "json", "skip-released", "dir"}
+	if f.onlyGone {
+		allowed = append(allowed, "edges", "credential", "timeout")
+	}
+	if len(f.span.commits) > 0 {
+		allowed = append(allowed, "after")
+	}
 	cmd.Flags().Visit(func(flag *pflag.Flag) {
-		if !slices.Contains([]string{"from", "key", "since", "until", "commits", "share", "limit", "json", "skip-released", "dir"}, flag.Name) {
+		if !slices.Contains(allowed, flag.Name) {
 			err = fmt.Errorf("--from reads a backup, and does not go with --%s", flag.Name)
 		}
 	})
@@ -35,17 +41,25 @@ func (f *follower) printBackup(cmd *cobra.Command, prefix string) (err error) {
 	if err = cmp.Or(err, opening); err != nil {
 		return err
 	}
-	wanted, err := chooseCommits(cmd.Context(), archive, f.span.commits)
+	wanted, err := chooseCommits(cmd.Context(), archive, f.span.commits, f.after)
 	if err != nil {
 		return err
 	}
 	if err := f.parseShare(); err != nil {
 		return err
 	}
+	var remaining recordSet
+	if f.onlyGone {
+		if remaining, err = f.readRemaining(cmd, prefix, wanted.spans); err != nil {
+			return err
+		}
+	}
 	out, share := NewLogPrinter(cmd, f.json, f.limit), wire.Share{Index: uint16(f.cfg.Share.Index), Count: uint16(f.cfg.Share.Count)}
 	take := func(b backup.Batch) error {
 		if b.GivenUp == 0 {
-			b.Records = slices.DeleteFunc(b.Records, func(r wire.Record) bool { return !wanted(b.Group, r.Commit) || !share.Has(r.Credential) })
+			b.Records = slices.DeleteFunc(b.Records, func(r wire.Record) bool {
+				return !wanted.has(b.Group, &r) || !share.Has(r.Credential) || remaining.has(b.Group, r.Commit)
+			})
 			return out.Print(b)
 		}
 		lost := fmt.Errorf("the next records of group %d, through commit %d, were lost from the archive and given up", b.Group, b.GivenUp)
@@ -59,38 +73,6 @@ func (f *follower) printBackup(cmd *cobra.Command, prefix string) (err error) {
 		err = nil
 	}
 	return errors.Join(err, out.Flush())
-}
-
-// commitsFormat is that of --commits.
-const commitsFormat = "%d:%d-%d"
-
-// chooseCommits reads that flag, and returns whether a record of the group that stored it is wanted. A group's numbers before its split are its parent's.
-func chooseCommits(ctx context.Context, from *backup.Archive, flags []string) (func(writer int, commit wire.Commit) bool, error) {
-	type span struct {
-		group       int
-		first, last wire.Commit
-	}
-	if len(flags) == 0 {
-		return func(int, wire.Commit) bool { return true }, nil
-	}
-	all, err := from.Catalog(ctx)
-	if err != nil {
-		return nil, err
-	}
-	spans := make([]span, len(flags))
-	for i, flag := range flags {
-		s := &spans[i]
-		if _, err := fmt.Sscanf(flag+"\n", commitsFormat+"\n", &s.group, &s.first, &s.last); err != nil || s.group < 0 || s.group >= len(all.Groups) {
-			return nil, fmt.Errorf("--commits takes GROUP:FIRST-LAST, with a group below %d, and not %q", len(all.Groups), flag)
-		} else if plan, _ := all.Plan(s.group, time.Time{}); plan.Chain == nil || plan.Chain.Commit < s.last {
-			return nil, fmt.Errorf("the backup has yet to copy commit %d of group %d", s.last, s.group)
-		}
-	}
-	return func(writer int, commit wire.Commit) bool {
-		return slices.ContainsFunc(spans, func(s span) bool {
-			return s.first <= commit && commit <= s.last && all.Map.Writer(s.group, commit) == writer
-		})
-	}, nil
 }
 
 var errEnough = errors.New("the limit is reached")

@@ -30,6 +30,7 @@ type follower struct {
 	last         bool
 	remove       bool
 	discard      bool
+	onlyGone     bool
 	json         bool
 }
 
@@ -67,7 +68,8 @@ of its own, or to a pipe once that is empty. Any other consumer gets an expired
 command, and --json marks it.
 
 With --since and --until it prints just the records of that time, and fails if
-any may be gone. With --from it reads a backup, and needs no cluster.
+any may be gone. With --from it reads a backup, and needs no cluster unless
+--only-gone is given.
 
 With --last it prints only each topic's newest record. It names the topics
 whose newest is gone, and then fails unless --skip-released is given.
@@ -99,6 +101,7 @@ On a cluster of several groups each gateway's records keep their order, and
 	flags.StringVar(&f.until, "until", "", "with --since, stop before this time, given likewise")
 	f.archive = cli.AddArchiveFlags(cmd, "read the backup at this ")
 	flags.StringArrayVar(&f.span.commits, "commits", nil, "with --from, print only these commit numbers, as `GROUP:FIRST-LAST`; may be repeated")
+	flags.BoolVar(&f.onlyGone, "only-gone", false, "with --from, leave out the records that the cluster still has")
 	flags.DurationVar(&f.cfg.KeepAlive, "keep-alive", 0, "the longest that an idle reader goes without asking (default 2s; a gateway waits to be woken)")
 	flags.StringVar(&f.wake, "wake", "tcp", "how edges wake an idle gateway: tcp, or udp on a network without NAT")
 	flags.Uint64Var(&f.limit, "limit", 0, "stop after this many records")
@@ -126,8 +129,8 @@ func (f *follower) run(cmd *cobra.Command, args []string) error {
 		return fmt.Errorf("--wake is tcp or udp, not %q", f.wake)
 	}
 	f.span.ofBackup = cmd.Flags().Changed("from") || cmd.Flags().Changed("key")
-	if len(f.span.commits) > 0 && !f.span.ofBackup {
-		return errors.New("--commits needs --from")
+	if (len(f.span.commits) > 0 || f.onlyGone) && !f.span.ofBackup {
+		return errors.New("--commits and --only-gone need --from")
 	} else if err := f.chooseStart(); err != nil {
 		return err
 	}

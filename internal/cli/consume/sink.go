@@ -3,10 +3,13 @@ package consume
 import (
 	"errors"
 	"fmt"
+	"regexp"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/cli"
@@ -57,7 +60,7 @@ several workers divide the gateways among them.`,
 			case errors.Is(err, postgres.ErrUnrelated):
 				return fmt.Errorf("%w. If this is the right cluster, run this again with --other-cluster, which stores no record twice", err)
 			case hasMissed:
-				return fmt.Errorf("%w. First raise any limit that is dropping them. A backup may have the missing records: %s", adviseSkipping(err), replayCommand(&cfg.Consumer, missed))
+				return fmt.Errorf("%w. First raise any limit that is dropping them. Before the sink goes on, a backup may give the missing records: %s", adviseSkipping(err), replayCommand(cmd, &cfg.Consumer, missed))
 			case err != nil && (!cfg.Follow || cmd.Context().Err() == nil):
 				return err
 			}
@@ -74,8 +77,13 @@ several workers divide the gateways among them.`,
 }
 
 // replayCommand returns the command that prints from a backup what a sink has missed.
-func replayCommand(sink *client.ConsumerConfig, missed *postgres.MissedError) string {
-	command := fmt.Sprintf("harrowgate consume %q --from BACKUP --json", sink.Prefix)
+func replayCommand(cmd *cobra.Command, sink *client.ConsumerConfig, missed *postgres.MissedError) string {
+	command := fmt.Sprintf("harrowgate consume %q --from BACKUP --json --only-gone", sink.Prefix)
+	for _, name := range []string{"dir", "edges", "credential"} {
+		if flag := cmd.Flags().Lookup(name); flag.Changed {
+			command += " --" + name + " " + shellWord(flag)
+		}
+	}
 	if sink.Share.Count != 0 {
 		command += fmt.Sprint(" --share ", sink.Share)
 	}
@@ -85,8 +93,25 @@ func replayCommand(sink *client.ConsumerConfig, missed *postgres.MissedError) st
 	if !missed.Until.IsZero() {
 		command += " --until " + missed.Until.UTC().Format(time.RFC3339Nano)
 	}
+	if missed.From != "" {
+		command += " --after " + string(missed.From)
+	}
 	for _, gap := range missed.Gaps {
 		command += fmt.Sprintf(" --commits "+commitsFormat, gap.Group, gap.After+1, gap.Through)
 	}
 	return command
 }
+
+// shellWord returns a flag's value as it can be typed.
+func shellWord(flag *pflag.Flag) string {
+	word := flag.Value.String()
+	if list, is := flag.Value.(pflag.SliceValue); is {
+		word = strings.Join(list.GetSlice(), ",")
+	}
+	if plainWord.MatchString(word) {
+		return word
+	}
+	return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
+}
+
+var plainWord = regexp.MustCompile(`^[\w./:,@-]+$`)

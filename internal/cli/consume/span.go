@@ -47,7 +47,7 @@ func (f *follower) chooseTimes(now time.Time) (err error) {
 		return fmt.Errorf("--until: %w", err)
 	case f.since == "" && !f.span.ofBackup || !f.span.until.After(f.span.since):
 		return errors.New("--until needs an earlier --since")
-	case f.follow || f.cfg.Name != "" || f.after != "":
+	case f.follow || f.cfg.Name != "" || f.after != "" && !f.span.ofBackup:
 		return errors.New("--until does not go with --follow, --name or --after")
 	}
 	return nil

@@ -21,6 +21,8 @@ type MissedError struct {
 	Until time.Time
 	// Gaps has one for each group that has lost records. It is nil if those could not be found.
 	Gaps []Gap
+	// From is the sink's cursor, if a gap's group has been split off since. That gap begins at its parent's place.
+	From client.Cursor
 }
 
 // A Gap is the commit numbers of one group, after one and through another, among which the lost records lie.
@@ -54,15 +56,15 @@ func (s *sink) copiedThrough(ctx context.Context, conn *pgx.Conn) (earliest time
 	return earliest
 }
 
-// missed describes the loss. It reads on from the saved cursor for a while, to find where that ends.
+// missed describes the loss. It reads on from the cursor for a while, to find where that ends.
 func (s *sink) missed(ctx context.Context, conn *pgx.Conn, truncated error) *MissedError {
 	e := &MissedError{Err: truncated, Since: s.copiedThrough(ctx, conn)}
 	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
 	defer cancel()
-	saved, _ := cursor.Parse(string(s.progress.saved))
+	from, _ := cursor.Parse(string(s.progress.cursor)) // after a restore, the saved one is of another history
 	through, next := map[int]uint64{}, map[int]time.Time{} // by group; the time is that of the first record after its gap
 	heard, groups := map[int]bool{}, 1
-	s.peek(ctx, s.progress.saved, func(batch *client.Batch) bool {
+	s.peek(ctx, s.progress.cursor, func(batch *client.Batch) bool {
 		group := batch.ServedBy
 		if heard[group], groups = true, batch.Groups; batch.Released {
 			through[group], next[group] = s.lossEnd(ctx, batch), time.Time{}
@@ -78,8 +80,10 @@ func (s *sink) missed(ctx context.Context, conn *pgx.Conn, truncated error) *Mis
 	}
 	for _, group := range slices.Sorted(maps.Keys(through)) {
 		gap := Gap{Group: group, Through: through[group]}
-		if group < len(saved.Groups) {
-			gap.After = uint64(saved.Groups[group].After)
+		if group < len(from.Groups) {
+			gap.After = uint64(from.Groups[group].After)
+		} else {
+			e.From = s.progress.cursor
 		}
 		e.Gaps = append(e.Gaps, gap)
 	}
