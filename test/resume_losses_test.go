@@ -11,6 +11,8 @@ import (
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/releases"
+	"corvale.example/harrowgate/internal/ops/config"
 )
 
 // pythonOffer prints the cursor with which the Python consumer goes on from a lost one.
@@ -24,6 +26,15 @@ for _ in range(2):
         cursor = error.cursor
 print(cursor, end="")
 `
+
+// offerToPython runs that with the client in a release's source.
+func (c *cluster) offerToPython(source, name string, lost client.Cursor) client.Cursor {
+	python := exec.CommandContext(c.ctx(), "python3", "-E", "-c", pythonOffer, c.Gateways()[0], c.readerFile("python"), name, string(lost))
+	python.Dir, python.Stderr = source+"/clients/python", c.t.Output()
+	printed, err := python.Output()
+	c.must(err)
+	return client.Cursor(printed)
+}
 
 // offers returns the cursor that each kind of reader is offered for a lost one. The first refusal of each is for the cluster's id.
 func (c *cluster) offers(lost client.Cursor, round string) map[string]client.Cursor {
@@ -39,11 +50,7 @@ func (c *cluster) offers(lost client.Cursor, round string) map[string]client.Cur
 			}
 		}
 		offers["Go "+name] = at
-		python := exec.CommandContext(c.ctx(), "python3", "-E", "-c", pythonOffer, c.Gateways()[0], c.readerFile("python"), strings.Repeat(name, 2), string(lost))
-		python.Dir, python.Stderr = "../clients/python", c.t.Output()
-		printed, err := python.Output()
-		c.must(err)
-		offers["Python "+name] = client.Cursor(printed)
+		offers["Python "+name] = c.offerToPython("..", strings.Repeat(name, 2), lost)
 	}
 	web := c.webReader("web", "")
 	_, moved, _ := web.page(string(lost), 0)
@@ -89,4 +96,35 @@ func TestAReaderThatIsSentBackToTheOldestRecordPassesNoLossOfUnreadOnes(t *testi
 	o.expectPayloads(kept, lost)
 	o.command(o.sink("--other-cluster", "--skip-released"), fmt.Sprintf(": %d\n", len(later)))
 	o.expectPayloads(kept, lost, later)
+}
+
+// That client takes no date from the refusal of a read. Its Go client has the same rule.
+func TestAClientOfFormat7ThatIsSentBackToTheOldestRecordIsToldOfLaterLosses(t *testing.T) {
+	source := string(releases.Unpack(t, releases.Format7))
+	for _, earlierLoss := range []bool{false, true} {
+		t.Run(fmt.Sprint(earlierLoss), func(t *testing.T) {
+			c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
+			if earlierLoss {
+				c.dropAll(c.publish(c.client("gone", 1), "t", "gone").Commit)
+			}
+			c.store("kept", 1)
+			restore := c.backUp()
+			c.must(c.EachReplica((*local.Replica).Kill), c.EachReplica((*local.Replica).Start))
+			_, read := c.readUntil(c.consumer(client.ConsumerConfig{}), c.store("lost", 1)[0])
+			restore()
+			unread := c.store("unread", 1)[0]
+			offers := []client.Cursor{c.offerToPython(source, "", read.Cursor), c.offerToPython(source, "named", read.Cursor)}
+			for _, at := range offers {
+				if got, _ := c.readUntil(c.consumer(client.ConsumerConfig{Cursor: &at}), unread); !slices.Contains(got, "kept0") {
+					t.Errorf("%s has skipped a record", at)
+				}
+			}
+			c.command(argv("topics t --delete --discard"))
+			for _, at := range offers {
+				if err := failure(c.ctx(), c.consumer(client.ConsumerConfig{Cursor: &at})); !errors.Is(err, client.ErrTruncated) {
+					t.Errorf("after a loss, %s gave %v", at, err)
+				}
+			}
+		})
+	}
 }

@@ -6,5 +6,5 @@
 - **Fix:** The replica offers a place before the oldest record that has a date. Such a reader has read all that the two logs share. If no record beyond that has been lost, the place accepts the losses so far, and no later one. Otherwise it accepts none, and is truncated. See `views.Table.Resume`.
 - **Rejected:** Having the sink ask its named position first. That mends one reader, and stops it for deleted records that it has read in the lost history. And resuming where the salvage began: an undeclared return to old disks can put that beyond records which the reader lacks.
 - **Cost:** If no salvage shows where the histories parted, as after a return to old disks, any loss under the prefix truncates the reader, though it may have read those records.
-- **Open:** A client of 0.7.0 stops at a loss from before the refusal, but is still offered 0 if there is none. It then passes a loss that comes before its next read.
+- **Clients of 0.7.0** take no date from a refused read, so they were still offered 0, and passed a loss that came before their next read. Now no reader of an unknown run is offered 0. The number that is offered passes the earlier losses that lie before every remaining record. Such a client is needlessly truncated by any other earlier loss, as of a discard that is still in the log: `TestAClientOfFormat7ThatIsSentBackToTheOldestRecordIsToldOfLaterLosses`.
 - **Tests:** `TestAReaderThatIsSentBackToTheOldestRecordPassesNoLossOfUnreadOnes`, `TestTheReaderOfAnUnknownRunAcceptsOnlyLossesOfRecordsThatItHasRead`.

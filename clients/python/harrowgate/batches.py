@@ -99,8 +99,8 @@ class HistoryError(OtherClusterError):
 
     def __init__(self, position: int, shared: Place, *, sure: bool = True) -> None:
         # No record has the number 1. Unlike a read from 0, one from there does not accept every loss.
+        shared = shared.at(1 if shared.accepted else shared.after)
         through = shared.after if shared.after > 1 else 0
-        shared = shared.at(shared.after or (1 if shared.accepted else 0))
         cause = (
             f"it was restored or salvaged from disks that end at commit {through}, "
             "so any records after that are gone"

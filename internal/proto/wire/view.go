@@ -21,9 +21,9 @@ const BeforeFormat5 = ^Commit(0)
 // BeforeRecords is a commit number that no record has. A reader there gets the oldest record, as from 0, but has not accepted every loss.
 const BeforeRecords Commit = 1
 
-// offered returns the place that the refusal of another history's offers.
+// offered returns the place that the refusal of another history's offers. One that accepts losses goes back to the oldest record.
 func offered(view ViewID, shared, accepted Commit) Place {
-	if shared == 0 && accepted != 0 {
+	if accepted != 0 {
 		shared = BeforeRecords
 	}
 	return Place{View: view, Accepted: accepted}.At(shared)

@@ -10,6 +10,11 @@ func (q *Query) refuseForeign(v *View) {
 	}
 	q.refuse(wire.Invalid)
 	a := &q.Answer
-	a.Floor, a.Accepted = v.Views.Resume(q.Place(), v.Skips, max(account.Released, q.discarded), account.Now)
+	lastLost := max(account.Released, q.discarded)
+	a.Floor, a.Accepted = v.Views.Resume(q.Place(), v.Skips, lastLost, account.Now)
+	if a.Accepted != 0 && lastLost != 0 && account.Oldest != 0 {
+		// Deployed clients do not heed Accepted here. So the number itself passes the losses that lie before every remaining record.
+		a.Floor = max(a.Floor, min(lastLost, account.Oldest-1, v.Floor))
+	}
 	a.Foreign, a.Sure = true, q.View != 0 || v.Skips.Holds(q.After)
 }

@@ -105,7 +105,10 @@ func (q *Query) seal(v *View) {
 	if a.Count > 0 {
 		a.Through = min(a.Through, q.viewEnds)
 	}
-	span := v.Views.At(a.Place().After)
+	span := v.Views.At(a.Through)
+	if a.Foreign {
+		span = v.Views.At(a.Floor)
+	}
 	a.View, a.Earlier = span.ID, span.Earlier
 	if a.Through > v.Commit && !a.Foreign {
 		a.View = q.View // this replica cannot vouch for a number that it has yet to reach

@@ -168,8 +168,7 @@ func (t Table) Shared(place wire.Place, skips wire.Skips) wire.Commit {
 // reader's prefix above lastLost has been lost, and now is a moment that accepts every loss so far.
 //
 // A reader whose run the table does not know goes back to the oldest record. From 0 it would pass every loss, also of records that it
-// cannot have read. So it accepts the losses so far only if it has read all their records. Otherwise it gets a place that is
-// truncated, which also stops a client that does not heed Accepted here.
+// cannot have read. So it accepts the losses so far only if it has read all their records. Otherwise it gets a place that is truncated.
 func (t Table) Resume(place wire.Place, skips wire.Skips, lastLost, now wire.Commit) (shared, accepted wire.Commit) {
 	switch shared = t.Shared(place, skips); {
 	case shared != 0 || place.View == 0:
@@ -177,7 +176,7 @@ func (t Table) Resume(place wire.Place, skips wire.Skips, lastLost, now wire.Com
 	case lastLost > t.readThrough(place, skips):
 		return wire.BeforeRecords, 0
 	}
-	return 0, now
+	return wire.BeforeRecords, now
 }
 
 // readThrough returns how much of this log the reader of an unknown run has read, as far as the salvages in this log show: its

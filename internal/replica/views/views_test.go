@@ -61,12 +61,12 @@ func TestTheReaderOfAnUnknownRunAcceptsOnlyLossesOfRecordsThatItHasRead(t *testi
 		lastLost, shared, accepted wire.Commit
 	}{
 		{"its run is known", wire.Place{View: old | run | 2, After: 50}, 300, 17, 0},
-		{"it has read all that is lost", wire.Place{View: old | 3*run, After: 50}, 17, 0, now},
+		{"it has read all that is lost", wire.Place{View: old | 3*run, After: 50}, 17, wire.BeforeRecords, now},
 		{"a doubted record is lost", wire.Place{View: old | 3*run, After: 50}, 18, wire.BeforeRecords, 0},
-		{"an earlier salvage had all that is lost", wire.Place{View: sibling | 3*run, After: 120}, 10, 0, now},
+		{"an earlier salvage had all that is lost", wire.Place{View: sibling | 3*run, After: 120}, 10, wire.BeforeRecords, now},
 		{"an earlier salvage lacked a lost record", wire.Place{View: sibling | 3*run, After: 120}, 11, wire.BeforeRecords, 0},
 		{"no salvage shows where it parted", wire.Place{View: successor | 3*run, After: 300}, 5, wire.BeforeRecords, 0},
-		{"nothing is lost", wire.Place{View: successor | 3*run, After: 300}, 0, 0, now},
+		{"nothing is lost", wire.Place{View: successor | 3*run, After: 300}, 0, wire.BeforeRecords, now},
 	} {
 		if shared, accepted := table.Resume(c.place, skips, c.lastLost, now); shared != c.shared || accepted != c.accepted {
 			t.Errorf("%s: it is offered %d, accepting losses by %d", c.why, shared, accepted)
