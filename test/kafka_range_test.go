@@ -386,18 +386,6 @@ func TestAKafkaGroupThatHasReadEverythingLosesNothingToAnAgeLimit(t *testing.T) 
 	p.expect("whether the positions show a loss", c.truncatedShares("billing"), "[false false]")
 }
 
-// The cluster remembers losses by topic, and not by gateway.
-func TestAKafkaClientIsToldOfALossAnywhereInItsPrefixAndGoesOnFromTheEarliestOffset(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
-	c.addKafkaTopic(2)
-	p := c.kafkaPeer("stream").awaitTopic(0, 2)
-	stored := p.offsetAt(1, kafkaLatest)
-	c.dropAll(c.publish(c.client(nameInShare(wire.Share{Count: 2}, ""), 1), "meters/1", "a").Commit)
-	p.expect("the code in a partition that never had a record", p.read(1, stored).code, kafka.OffsetOutOfRange)
-	c.publish(c.client(nameInShare(wire.Share{Index: 1, Count: 2}, ""), 1), "meters/2", "b")
-	p.expect("its records", p.read(1, p.offsetAt(1, kafkaEarliest)).values, "[b]")
-}
-
 func TestAKafkaReaderThatSeeksBackOverALossIsNotSentToTheEnd(t *testing.T) {
 	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	c.addKafkaTopic(1)
@@ -472,4 +460,26 @@ func TestACheckOfAKafkaGroupsLagLeavesItsReaderKnown(t *testing.T) {
 		return nil
 	})
 	reader.expect("the reader's records", reader.read(0, oldest).values, "[a c]")
+}
+
+func TestAKafkaPartitionIsToldOfItsOwnLossesAndNotOfAnothersTopic(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
+	c.addKafkaTopic(3)
+	p := c.kafkaPeer("stream").awaitTopic(0, 3)
+	write := func(share uint16, topic string) uint64 {
+		return c.publish(c.client(nameInShare(wire.Share{Index: share, Count: 3}, ""), 1), topic, topic).Commit
+	}
+	stored := p.offsetAt(1, kafkaLatest)
+	c.dropAll(write(0, "meters/own"))
+	write(1, "meters/kept")
+	c.must(c.EachReplica(func(r *local.Replica) error { return errors.Join(r.Stop(), r.Start()) }))
+	for partition, code := range []kafka.Code{kafka.OffsetOutOfRange, 0, 0} {
+		p.expect(fmt.Sprint("the code in partition ", partition), p.read(int32(partition), stored).code, code)
+	}
+	p.expect("the records of a partition that has lost none", p.read(1, stored).values, "[meters/kept]")
+	p.expect("those of the other, from its earliest offset", p.read(0, p.offsetAt(0, kafkaEarliest)).values, "[]")
+
+	stored = p.offsetAt(1, kafkaLatest)
+	c.dropAll(write(2, "meters/own"))
+	p.expect("the code for a topic's second author", p.read(2, stored).code, kafka.OffsetOutOfRange)
 }

@@ -8,6 +8,7 @@ import (
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 func TestKafkaGoWithAnIDOfItsOwnIsToldOfALossBelowTheEarliestOffset(t *testing.T) {
@@ -24,12 +25,13 @@ func TestKafkaGoWithAnIDOfItsOwnIsToldOfALossBelowTheEarliestOffset(t *testing.T
 	c.must(mentions(fileText(a.kafkaGoAs("kafka-go-named", int64(gone)).outputs[0]+".log"), listOf("CRC")))
 }
 
-// See journal/bugs/truncated-though-nothing-missed.md.
-func TestAKafkaPartitionIsToldOfNoLossOfAnother(t *testing.T) {
+// See journal/bugs/kafka-client-told-of-another-partitions-loss.md.
+func TestAKafkaPartitionIsToldOfNoLossInATopicThatTwoGatewaysWrite(t *testing.T) {
 	slow.Skip(t)
 	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
 	c.addKafkaTopic(2)
-	gone := c.publish(c.client("meter", 1), "meters/1", "gone").Commit
+	c.publish(c.client(nameInShare(wire.Share{Count: 2}, ""), 1), "meters/1", "read")
+	gone := c.publish(c.client(nameInShare(wire.Share{Index: 1, Count: 2}, ""), 1), "meters/1", "gone").Commit
 	c.dropAll(gone)
 	job := c.kafkaPeer("job").awaitTopic(0, 2)
 	var shown error

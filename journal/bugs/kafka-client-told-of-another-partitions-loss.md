@@ -3,12 +3,10 @@
 - **Found by:** reading the code, by a model.
 - **How it showed:** a client that keeps its own offsets gets `OFFSET_OUT_OF_RANGE` in a partition that has lost nothing.
 - **Cause:** the ledger of released records knows their topics, but not their gateways, which decide the partition.
-- **Fix:** none yet. A released record is in no file, so only the ledger could know. It would need the last released number of each share of each topic, for any count of shares that is added later. A client that resets to the earliest offset loses nothing by the error.
-  One that may be in a group gets `CORRUPT_MESSAGE` instead, unless a group's position covers its offset. So a member that commits nothing can get a needless exception for an idle partition whenever it starts.
-- **Test:** `TestAKafkaClientIsToldOfALossAnywhereInItsPrefixAndGoesOnFromTheEarliestOffset`.
-
-## An attempt that was left out of 0.8.0
-
-The ledger noted 16 bits of the name of each topic's gateway, for the first 16,383 topics, in a new section of the checkpoint. A read of a share then passed over the topics that another share's gateway alone had written. On real processes an idle partition was no longer told of another's loss, and the simulator's seeds passed. It did nothing for a topic of several gateways, or a deleted one.
-
-With it, the move in `TestAMoveInABusyGroupStaysWithinTheBudget` did not end within its 40 s at a distance of 26 ms. That was not traced. The change adds only a few bytes to that story's checkpoints, so the move may be on the edge of failing without it. The fix can be tried again once that is understood.
+- **Fix:** in format 8 the ledger notes 16 bits of the name of each topic's gateway, which place it in a share of any count. A read of a share passes over the topics that another share's gateway alone has written. Only the first 16,383 topics are noted: a search looks at no more, and a larger fleet has no idle partition.
+- **Not chosen:** a field in every topic, which would take 80 MB with ten million. The last commit number of each share, which shows nothing once an idle partition has had a new record.
+- **Still open:** the needless error remains for a topic that several shares' gateways write, one that has been deleted, one beyond that number, and records from before the switch. `consumers` still judges a position by its whole prefix.
+  No bounded table ends it for all: two pasts that differ only in which gateway wrote a released record must leave different states, for each topic and each share of any later count. A larger table would end it for more, and has not been built.
+- **Test:** `TestAKafkaPartitionIsToldOfItsOwnLossesAndNotOfAnothersTopic`. The simulator catches a planted bug that leaves out a share's own topics.
+- **Cost:** a hash of the name for each write, which was not measured; up to 64 KiB of memory, and 48 KiB in a checkpoint.
+- **At first it was taken out again,** since the move in `TestAMoveInABusyGroupStaysWithinTheBudget` then never ended. That was a stall of the move itself, which has been fixed.

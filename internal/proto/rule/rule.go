@@ -284,6 +284,7 @@ const (
 	// Readers.
 
 	MovedOnlyByAMove Rule = 8 // a consumer's position counts as moved only when it rises
+	TopicAuthors     Rule = 8 // the ledger notes which gateway writes to a topic, so that other shares are not told of its losses
 
 	// The client table.
 

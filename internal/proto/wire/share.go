@@ -50,6 +50,18 @@ func ShareOf(credential []byte, count uint16) uint16 {
 	return uint16(xxh3.Hash(credential) >> 32 * uint64(count) >> 32)
 }
 
+// A ShareMark is enough of a credential's name to rule out all but one or two shares, of any number.
+type ShareMark uint16
+
+// ShareMarkOf returns a credential's.
+func ShareMarkOf(credential []byte) ShareMark { return ShareMark(xxh3.Hash(credential) >> 48) }
+
+// MayHave reports whether Has can be true of a credential with this mark.
+func (s Share) MayHave(mark ShareMark) bool {
+	lowest, count := uint64(mark)<<16, uint64(s.Count)
+	return s.Count <= 1 || uint16(lowest*count>>32) == s.Index || uint16((lowest|0xffff)*count>>32) == s.Index
+}
+
 // A Claim is the share that a Fetch or a Position is about. It comes last in its frame,
 // and only if its Count is not 0.
 //

@@ -48,3 +48,13 @@ func TestAClaimSurvivesItsFrameAndABadOneIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAShareMarkRulesOutNoShareThatHasTheCredential(t *testing.T) {
+	for i := range 100_000 {
+		name, count := fmt.Append(nil, i), uint16(1+i%MaxShares)
+		own := Share{ShareOf(name, count), count}
+		if far := (Share{(own.Index + count/2) % count, count}); !own.MayHave(ShareMarkOf(name)) || count > 3 && far.MayHave(ShareMarkOf(name)) {
+			t.Fatalf("%s is in share %v, and its mark rules that out, or not %v", name, own, far)
+		}
+	}
+}

@@ -104,7 +104,7 @@ func (b *Broker) storePart(p *wire.FleetPart) (refusal string) {
 	}
 	for i, ref := range refs[:p.Count] {
 		at := b.entry.At + wire.Commit(i)
-		offset := b.topicLog.Append(ref, at)
+		offset := b.topicLog.Append(ref, at, wire.ShareMarkOf(b.entry.Command.Name))
 		b.verdict.add(verdict{commit: at, offset: offset})
 		b.entry.Fold(uint64(ref)<<40+offset, uint64(at))
 	}

@@ -34,6 +34,7 @@ var sections = []section{
 	sectionOf(topicLogOf, topiclog.SparingSection),
 	sectionOf(topicLogOf, topiclog.GivenUpSection),
 	sectionOf(topicLogOf, topiclog.FitSection),
+	sectionOf(topicLogOf, topiclog.AuthorsSection),
 	sectionOf(datesOf, dates.ErasSection),
 	sectionOf(lineageOf, lineage.SkipsSection),
 	sectionOf(topicLogOf, topiclog.FollowsSection),

@@ -84,12 +84,12 @@ func (b *Broker) write(at wire.Commit, id wire.SessionID, i int) (value uint64, 
 		id = 0
 	}
 	b.tags.NoteWrite(sessions{b}, &w.Command.Key, write.Tag, at, w.Submit.MQTT != nil)
-	return appendRecord(b, ref, topiclog.DigestMark(b.entry.Format, ref, name), write.Tag, at, id), false
+	return appendRecord(b, ref, topiclog.DigestMark(b.entry.Format, ref, name), write.Tag, at, id, wire.ShareMarkOf(w.Command.Name)), false
 }
 
 // appendRecord returns the offset of a topic's new record. For mark see topiclog.DigestMark, and for id verdict.session.
-func appendRecord(b *Broker, topic flat.Ref, mark, tag uint64, at wire.Commit, id wire.SessionID) uint64 {
-	offset := b.topicLog.Append(topic, at)
+func appendRecord(b *Broker, topic flat.Ref, mark, tag uint64, at wire.Commit, id wire.SessionID, by wire.ShareMark) uint64 {
+	offset := b.topicLog.Append(topic, at, by)
 	if tag != 0 {
 		b.entry.Fold(tag, uint64(at))
 	}

@@ -20,7 +20,8 @@ type summary struct {
 	tag                uint64
 	size               uint32 // see writers.sample
 	offset, firstTopic uint32 // see apply.Step
-	plain              bool   // otherwise only those two and Place are set
+	author             wire.ShareMark
+	plain              bool // otherwise only those two and Place are set
 }
 
 // fill describes a step whose key is filled in.
@@ -36,6 +37,7 @@ func (v *summary) fill(s *apply.Step) {
 		v.Credential, v.Nonce, v.Since, v.Window, v.Requests, v.Priority = c.Key, m.Nonce, m.Since, m.Window, uint8(len(m.Writes)), c.Priority
 		v.Voucher, v.Checksum, v.Finished = wire.VoucherTerm(&m.Nonce), session.Checksum(m.Writes[0].Checksum), [flat.AbridgedSize]byte(m.Finished[:])
 		v.at, v.heard, v.name, v.tag, v.size = s.At, c.Heard, wire.NameHash(c.Name), m.Writes[0].Tag, uint32(len(c.Name)+len(c.Body))
+		v.author = wire.ShareMarkOf(c.Name)
 	}
 }
 
@@ -54,13 +56,13 @@ func (v *summary) pass(b *Broker, part *Part) bool {
 	b.verdict.needed = true
 	id, mark := wire.SessionID(v.at), topiclog.DigestMark(b.entry.Format, topic, nil)
 	b.tags.NoteWrite(sessions{b}, &v.Credential, v.tag, v.at+1, false)
-	offset := appendRecord(b, topic, mark, v.tag, v.at+1, id)
+	offset := appendRecord(b, topic, mark, v.tag, v.at+1, id, v.author)
 	var later [session.MaxOneOff - 1]session.Checksum
 	for i := range int(v.Requests) - 1 {
 		w, at := &b.ahead.writes[int(v.firstTopic)+1+i], v.at+2+wire.Commit(i)
 		later[i] = session.Checksum(w.Checksum)
 		b.tags.NoteWrite(sessions{b}, &v.Credential, w.Tag, at, false)
-		appendRecord(b, topic, mark, w.Tag, at, id)
+		appendRecord(b, topic, mark, w.Tag, at, id, v.author)
 	}
 	digest, voucher := b.table.Pass(v.at, &v.OneOff, later[:v.Requests-1], offset)
 	if part != nil {

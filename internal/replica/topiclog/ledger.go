@@ -29,6 +29,7 @@ type ledger struct {
 	swept     wire.Commit // the bound of the last whole pass of the sweep
 	cut       wire.Commit // the last record that the age and size limits have released, with all before it
 	forgotten forgottenList
+	authors   authors
 	positions map[readerKey][]listedPosition
 	gaps      recordGaps // a copy, which only spares requests to an archive: see showGaps
 

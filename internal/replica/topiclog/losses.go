@@ -83,6 +83,7 @@ type search struct {
 	held bool
 	// ownership leaves out the records that another group serves, and so answers for.
 	ownership wire.Ownership
+	share     wire.Share // of a read
 
 	found logread.Lack
 	spent int
@@ -138,7 +139,7 @@ func (s *search) visit(l *ledger, to link) {
 	case to&leafLink == 0:
 		s.visit(l, n.children[0])
 		s.visit(l, n.children[1])
-	case s.Covers(l.names.of(n.name)):
+	case s.Covers(l.names.of(n.name)) && !l.authors.excludes(s.share, flat.Ref(to&^leafLink), max(s.after+1, n.began)):
 		lastIsGone, firstIsGone := n.loss.exact() && n.released <= s.floor, n.began > max(s.after, s.accepted)
 		s.note(lastIsGone || firstIsGone)
 	}
@@ -177,7 +178,7 @@ func (l *ledger) Account(read *wire.Fetch, v *logread.View) logread.Account {
 	defer l.mu.Unlock()
 	e, floor := l.prefix(read.Prefix), v.Floor
 	a := logread.Account{Released: e.released, Oldest: e.oldest, Newest: e.newest, Now: max(v.Commit, l.lastLoss)}
-	s := search{Scope: Scope{string(read.Prefix), string(read.Filter)}, after: read.After, floor: floor, ownership: v.Ownership}
+	s := search{Scope: Scope{string(read.Prefix), string(read.Filter)}, after: read.After, floor: floor, ownership: v.Ownership, share: read.Share}
 	if a.Accepted = l.accepted(read.Accepted, a.Now); l.hasMoments || read.Accepted == wire.BeforeFormat5 {
 		s.accepted = a.Accepted
 	}

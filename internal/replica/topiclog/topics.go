@@ -255,7 +255,10 @@ func hasPrefix(name []byte, prefix string) bool {
 }
 
 // Append makes a record of a topic at a commit number, and returns its offset.
-func (st *State) Append(ref flat.Ref, at wire.Commit) (offset uint64) {
+func (st *State) Append(ref flat.Ref, at wire.Commit, by wire.ShareMark) (offset uint64) {
+	if ref < maxAuthored && st.entry.Format.Has(rule.TopicAuthors) {
+		st.release.ledger.noteAuthor(ref, at, by)
+	}
 	t := st.topics.pool.Edit(ref)
 	switch s, since := &st.release.gaps, (recordGap{t.last, at}); {
 	case st.release.ledger == nil:

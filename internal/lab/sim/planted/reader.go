@@ -7,6 +7,7 @@ const (
 )
 
 var readerBugs = []bug{
+	{"loss: a share is not told of its own gateways' records", "internal/replica/topiclog/authors.go", "by != 0 && by != severalAuthors && !share.MayHave(wire.ShareMark(by-1))", "by != 0 && share.Count > 1"},
 	{"cursor: a bare number from a lost history is served", viewsFile, "through = skips.Shared(through)", "_ = skips"},
 	{"cursor: a place is judged by its number alone", viewsFile, "if place.View == 0 {", "if true {"},
 	{"cursor: a view that went on elsewhere has no end", viewsFile, "through = min(place.After, v.after)", "through = place.After"},
