@@ -167,3 +167,24 @@ func TestPythonsKafkaClientsThatSeekOverALossSkipNothing(t *testing.T) {
 		}
 	}
 }
+
+// Under an id of its own, an old release asks just as kafka-go does, which is given 0.
+func TestKafkaPythonGetsTheTrueEarliestOffset(t *testing.T) {
+	const program = `import ssl, sys, kafka
+servers, pem = sys.argv[1:]
+tls = ssl.create_default_context(cafile=pem)
+tls.load_cert_chain(pem)
+consumer = kafka.KafkaConsumer(bootstrap_servers=servers, security_protocol="SSL", ssl_context=tls, client_id="job", api_version=(0, 11))
+print(*consumer.beginning_offsets([kafka.TopicPartition("meters", 0)]).values())`
+	pythons := slices.DeleteFunc(filepath.SplitList(os.Getenv("HARROWGATE_KAFKA_PYTHONS")), func(path string) bool { return !strings.Contains(path, "kafka-python") })
+	if len(pythons) == 0 {
+		t.Skip("HARROWGATE_KAFKA_PYTHONS lists no kafka-python; .ci/run installs some")
+	}
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c.addKafkaTopic(1)
+	c.publish(c.client("meter", 1), "meters/1", "first")
+	earliest := c.kafkaPeer("job").awaitTopic(0, 1).offsetAt(0, kafkaEarliest)
+	for _, python := range pythons {
+		c.startStock(python, "-c", program, c.Config.KafkaAddresses()[0], c.readerFile("job")).expect(fmt.Sprint(earliest))
+	}
+}
