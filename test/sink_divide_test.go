@@ -68,3 +68,34 @@ func TestASinkDeletesThePositionThatAnInterruptedDivisionHasLeft(t *testing.T) {
 		t.Errorf("the positions are %+v", positions)
 	}
 }
+
+func TestADividedSinkGoesOnInAClusterFromBeforeItsDivision(t *testing.T) {
+	o := start(t, local.Options{Replicas: 3, Edges: 1}).backOffice()
+	var want []string
+	write := func() {
+		for share := range uint16(2) {
+			want = append(want, o.store(nameInShare(wire.Share{Index: share, Count: 2}, fmt.Sprint(len(want))), 2)...)
+		}
+	}
+	runShares := func() {
+		o.command(o.sink("--share", "0/2"))
+		o.command(o.sink("--share", "1/2"))
+	}
+	write()
+	o.command(o.sink())
+	restore := o.backUp()
+	write()
+	runShares()
+	restore()
+	write()
+	runShares()
+	o.expectPayloads(want)
+}
+
+func TestANewSinkLeavesAnotherReadersPositionOfItsName(t *testing.T) {
+	o := startCalm(t, local.Options{Replicas: 3, Edges: 1}).backOffice()
+	o.command(argv("consume other/ --name billing --discard"))
+	for range 2 {
+		o.commandFails(o.sink("--share", "0/2"), "another prefix")
+	}
+}

@@ -221,13 +221,16 @@ func (l *track) finish(err error) {
 	}
 }
 
+// ErrOtherShape refuses a named position that its reader describes otherwise.
+var ErrOtherShape = errors.New("it exists with another prefix, or another number of shares")
+
 func (l *track) positionError(m *wire.Positioned, commit wire.Commit) error {
 	if m.Foreign() {
 		return lostError(commit, m.Place(), m.Sure)
 	}
 	switch m.Result {
 	case wire.Conflict:
-		return errors.New("it exists with another prefix, or another number of shares")
+		return ErrOtherShape
 	case wire.Invalid:
 		return fmt.Errorf("%w: this one has not reached commit number %d, or has lost it in a restore or a salvage", ErrOtherCluster, commit)
 	case wire.Truncated:

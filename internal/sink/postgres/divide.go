@@ -1,13 +1,16 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/gateway/consumer"
 )
 
 // A sink that has run can be divided into shares, or each of its shares into as many again. Share I of K times N is
@@ -40,6 +43,30 @@ func (p *progress) divide(ctx context.Context, tx pgx.Tx, w watchdog, config cli
 	return nil
 }
 
+// divideAgain is for a cluster that was restored from before the division. It returns that cluster's refusal unless the rows show that the name has run in these shares.
+func (s *sink) divideAgain(ctx context.Context, conn *pgx.Conn, refusal error) error {
+	p := &s.progress
+	ctx, cancel := context.WithTimeout(ctx, s.Timeout+positionPatience)
+	defer cancel()
+	return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+		var hasRun bool
+		_, err := tx.Exec(ctx, "SELECT pg_advisory_xact_lock($1)", setUpLock)
+		if err == nil {
+			err = tx.QueryRow(ctx, "SELECT EXISTS (SELECT FROM "+p.in.String()+" WHERE name = $1 AND shares = $2 AND cursor <> '')", p.name, p.share.Count).Scan(&hasRun)
+		}
+		if err != nil || !hasRun {
+			return cmp.Or(err, refusal)
+		}
+		shared := s.Consumer
+		shared.AllGroups = true
+		if err := operate(ctx, shared, (*client.Consumer).MakePosition); !errors.Is(err, consumer.ErrOtherShape) {
+			return err // another share may have come first
+		}
+		s.Tell(fmt.Sprintf("the cluster's position %q is not in %d shares, as after a restore; dividing it again", p.name, p.share.Count))
+		return dividePosition(ctx, shared)
+	})
+}
+
 // holderOf describes the position that holds a sink's records while its own is made anew.
 func holderOf(sink client.ConsumerConfig) client.ConsumerConfig {
 	sink.Name, sink.Share, sink.Cursor, sink.AllGroups = "dividing "+sink.Name[:min(len(sink.Name), 100)], client.Share{}, nil, true
@@ -56,16 +83,21 @@ func dividePosition(ctx context.Context, shared client.ConsumerConfig) error {
 		config client.ConsumerConfig
 		do     func(*client.Consumer, context.Context) error
 	}{{holder, open}, {whole, remove}, {shared, open}, {holder, remove}} {
-		consumer, err := client.NewConsumer(step.config)
-		if err != nil {
-			return err
-		}
-		err = step.do(consumer, ctx)
-		if _ = consumer.Close(); err != nil {
+		if err := operate(ctx, step.config, step.do); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// operate changes a named position through a consumer of its own.
+func operate(ctx context.Context, config client.ConsumerConfig, do func(*client.Consumer, context.Context) error) error {
+	reader, err := client.NewConsumer(config)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = reader.Close() }()
+	return do(reader, ctx)
 }
 
 // removeHolder deletes what an interrupted division has left, once every group has the sink's own position.

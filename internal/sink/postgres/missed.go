@@ -61,7 +61,7 @@ func (s *sink) missed(ctx context.Context, conn *pgx.Conn, truncated error) *Mis
 	e := &MissedError{Err: truncated, Since: s.copiedThrough(ctx, conn)}
 	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
 	defer cancel()
-	from, _ := cursor.Parse(string(s.progress.cursor)) // after a restore, the saved one is of another history
+	from, _ := cursor.Parse(string(s.progress.cursor))     // after a restore, the saved one is of another history
 	through, next := map[int]uint64{}, map[int]time.Time{} // by group; the time is that of the first record after its gap
 	heard, groups := map[int]bool{}, 1
 	s.peek(ctx, s.progress.cursor, func(batch *client.Batch) bool {

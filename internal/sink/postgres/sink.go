@@ -15,6 +15,7 @@ import (
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/base/dial"
+	"corvale.example/harrowgate/internal/gateway/consumer"
 )
 
 const (
@@ -116,6 +117,11 @@ func (s *sink) connectAndCopy(ctx context.Context) (outage bool, err error) {
 	}
 	if err == nil {
 		err = s.copyThroughRestores(ctx, conn)
+	}
+	if errors.Is(err, consumer.ErrOtherShape) && s.Consumer.Share.Count > 1 {
+		if err = s.divideAgain(ctx, conn, err); err == nil {
+			err = s.copyThroughRestores(ctx, conn)
+		}
 	}
 	if errors.Is(err, client.ErrTruncated) {
 		return false, s.missed(ctx, conn, err)
