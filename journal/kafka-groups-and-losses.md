@@ -73,7 +73,7 @@ In each pair the edge gets the same certificates and the same bytes, in the same
 **Checked independently, by a model:** By reading only.
 
 1. The first pair holds, for a client that commits to a group. The door also withholds `OFFSET_OUT_OF_RANGE` from other ids of that credential, which the pair does not cover.
-2. The second pair looks alike, but the silence is a choice. `CORRUPT_MESSAGE` and then a pass tells the twin, and costs the reader no record. That was tried, for every reader that has never been a member. The twin was told. But kcat with `-o stored` then ended at the loss, without the record beyond it, so the change was not kept. A match by chance is no limit at all, since the ids differ: keep whole ids, or a longer hash.
+2. The second pair looks alike, but the silence is a choice. `CORRUPT_MESSAGE` and then a pass tells the twin, and costs the reader no record. That was tried, for every reader that has never been a member. The twin was told. But kcat with `-o stored` then ended at the loss, without the record beyond it, so the change was not kept. Nor would that change end it: the twin and the reader send the same fetch, so an error that is given a fixed number of times can all go to the reader, and one that is given every time stops the reader for good. A match by chance is no limit at all, since the ids differ: keep whole ids, or a longer hash.
 3. The third pair holds for any fixed number of errors. Telling once more on a new connection would narrow it, but would make kcat and kafka-go fail twice.
 
 ## A design that failed
