@@ -78,12 +78,7 @@ several workers divide the gateways among them.`,
 
 // replayCommand returns the command that prints from a backup what a sink has missed.
 func replayCommand(cmd *cobra.Command, sink *client.ConsumerConfig, missed *postgres.MissedError) string {
-	command := fmt.Sprintf("harrowgate consume %q --from BACKUP --json --only-gone", sink.Prefix)
-	for _, name := range []string{"dir", "edges", "credential"} {
-		if flag := cmd.Flags().Lookup(name); flag.Changed {
-			command += " --" + name + " " + shellWord(flag)
-		}
-	}
+	command := fmt.Sprintf("harrowgate consume %q --from BACKUP --json", sink.Prefix)
 	if sink.Share.Count != 0 {
 		command += fmt.Sprint(" --share ", sink.Share)
 	}
@@ -98,6 +93,12 @@ func replayCommand(cmd *cobra.Command, sink *client.ConsumerConfig, missed *post
 	}
 	for _, gap := range missed.Gaps {
 		command += fmt.Sprintf(" --commits "+commitsFormat, gap.Group, gap.After+1, gap.Through)
+	}
+	command += " --only-gone"
+	for _, name := range []string{"dir", "edges", "credential"} {
+		if flag := cmd.Flags().Lookup(name); flag.Changed {
+			command += " --" + name + " " + shellWord(flag)
+		}
 	}
 	return command
 }
