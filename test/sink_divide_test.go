@@ -83,10 +83,11 @@ func TestADividedSinkGoesOnInAClusterFromBeforeItsDivision(t *testing.T) {
 	}
 	write()
 	o.command(o.sink())
-	restore := o.backUp()
+	restore := o.backUpGroup(0, o.forgetNames)
 	write()
 	runShares()
 	restore()
+	o.finishRestore()
 	write()
 	runShares()
 	o.expectPayloads(want)

@@ -10,6 +10,7 @@ import (
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/proto/cursor"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // A MissedError is the client.ErrTruncated of a sink. It says when the gap begins and ends, since a backup is read by time.
@@ -86,6 +87,9 @@ func (s *sink) missed(ctx context.Context, conn *pgx.Conn, truncated error) *Mis
 			e.From = s.progress.cursor
 		}
 		e.Gaps = append(e.Gaps, gap)
+	}
+	if s.progress.cursor != s.progress.saved && !slices.ContainsFunc(e.Gaps, func(g Gap) bool { return g.After <= uint64(wire.BeforeRecords) }) {
+		e.Since = time.Time{} // no backup has all the time since a lost history's row, and the gaps say where to begin
 	}
 	if ends := slices.SortedFunc(maps.Values(next), time.Time.Compare); len(ends) > 0 && !ends[0].IsZero() {
 		e.Until = ends[len(ends)-1].Add(time.Millisecond)
