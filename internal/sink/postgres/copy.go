@@ -173,7 +173,7 @@ func (s *sink) transact(ctx context.Context, conn *pgx.Conn, rows *rowSource) er
 			if divisible {
 				count, err = p.target.insert(ctx, tx, rows)
 			} else {
-				count, err = p.target.insertAbsent(ctx, tx, rows, p.rereading)
+				count, err = p.target.insertAbsent(ctx, tx, rows, p.cursor, p.rereading)
 			}
 			if err != nil {
 				return fmt.Errorf("copy into table %s: %w", p.target, err)

@@ -14,8 +14,8 @@ const blocksSQL = `
 	SELECT EXISTS (SELECT FROM pg_index WHERE (indisunique OR indisexclusion)
 		AND indrelid = ANY (ARRAY(SELECT relid::oid FROM pg_partition_tree(to_regclass($1))) || to_regclass($1)::oid))`
 
-func (t Table) copySQL() string {
-	return fmt.Sprintf("COPY %s (%s) FROM STDIN (FORMAT binary)", t, columnNames())
+func (t Table) copySQL(names string) string {
+	return fmt.Sprintf("COPY %s (%s) FROM STDIN (FORMAT binary)", t, names)
 }
 
 // insertSQL takes an array for each column.

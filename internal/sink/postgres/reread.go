@@ -22,6 +22,7 @@ import (
 //   - A history has one committed log, so one of the two was never committed, and never acknowledged.
 //
 // The cluster's present history is left out, since only a salvage keeps entries that were not committed.
+// Each record is judged by the group that gave it, as read_in: after a split, another may have stored it, and have gone back further.
 const insertAbsentSQL = `
 	WITH reread AS MATERIALIZED (
 		SELECT r.*, known.session IS NOT NULL AS stored FROM pg_temp.harrowgate_reread r
@@ -31,13 +32,15 @@ const insertAbsentSQL = `
 			WHERE t.commit >= (SELECT min(session) FROM pg_temp.harrowgate_reread)
 		) known USING (session, request, credential, topic, payload)
 	), parting AS (
-		SELECT replica_group, history, released, resumed, min(commit) AS first_commit, min(time) AS first_time
-		FROM unnest($1::smallint[], $2::bigint[], $3::text[], $4::boolean[]) AS g (replica_group, resumed, history, released)
-		JOIN reread USING (replica_group) WHERE NOT stored GROUP BY replica_group, resumed, history, released
+		SELECT read_in, history, released, resumed, min(commit) AS first_commit, min(time) AS first_time
+		FROM unnest($1::smallint[], $2::bigint[], $3::text[], $4::boolean[]) AS g (read_in, resumed, history, released)
+		JOIN reread USING (read_in) WHERE NOT stored GROUP BY read_in, resumed, history, released
 	), absent AS MATERIALIZED (
 		SELECT r.*, %[3]s FROM reread r WHERE NOT stored
 	), lost AS (
-		SELECT %[3]s FROM %[1]s t JOIN parting USING (replica_group)
+		SELECT %[3]s FROM %[1]s t
+		JOIN (SELECT DISTINCT read_in, replica_group, credential, topic FROM absent) source USING (replica_group, credential, topic)
+		JOIN parting USING (read_in)
 		WHERE left(view, 4) IS DISTINCT FROM history AND commit > resumed
 			AND (NOT released OR commit >= first_commit OR time > first_time) -- or else the cluster may have had it, and released it
 			AND NOT EXISTS (SELECT FROM pg_temp.harrowgate_reread r
@@ -58,13 +61,23 @@ const liftTimeoutsSQL = "SELECT set_config(name, '0', true) FROM pg_settings WHE
 // insertAbsent copies the rows whose writes the table lacks. They must be all that the cluster has
 // after the commit numbers at which these groups resumed, since a row counts as lost if it is not among them.
 // It leaves the stored row with the highest commit number in rows.last.
-func (t Table) insertAbsent(ctx context.Context, tx pgx.Tx, rows *rowSource, resumed map[int]uint64) (int64, error) {
-	if _, err := tx.Exec(ctx, liftTimeoutsSQL+"; CREATE TEMPORARY TABLE harrowgate_reread "+columnDefinitions()+" ON COMMIT DROP"); err != nil {
+func (t Table) insertAbsent(ctx context.Context, tx pgx.Tx, rows *rowSource, from client.Cursor, resumed map[int]uint64) (int64, error) {
+	began, err := cursor.Parse(string(from))
+	if err == nil {
+		_, err = tx.Exec(ctx, liftTimeoutsSQL+"; CREATE TEMPORARY TABLE harrowgate_reread "+columnDefinitions()+" ON COMMIT DROP; ALTER TABLE pg_temp.harrowgate_reread ADD read_in smallint")
+	}
+	if err != nil {
 		return 0, err
+	}
+	rows.readIn = func(batch *client.Batch) int {
+		if batch.ServedBy >= len(began.Groups) {
+			return batch.Group // a group that the cursor lacks began where its parent did
+		}
+		return batch.ServedBy
 	}
 	released, more := map[int]bool{}, rows.more
 	rows.more = func(last *client.Batch) (client.Batch, bool) {
-		released[last.Group] = released[last.Group] || last.Released
+		released[rows.readIn(last)] = released[rows.readIn(last)] || last.Released
 		return more(last)
 	}
 	read, err := rows.copyInto(ctx, tx, Table{"pg_temp", "harrowgate_reread"})

@@ -24,6 +24,8 @@ type rowSource struct {
 	batch client.Batch
 	// more returns the batch that follows one, unless the COPY is to end there.
 	more func(last *client.Batch) (client.Batch, bool)
+	// readIn, if set, gives each row that further column.
+	readIn func(*client.Batch) int
 
 	watchdog watchdog
 
@@ -44,8 +46,12 @@ var be = binary.BigEndian
 
 // copyInto returns the number of rows.
 func (s *rowSource) copyInto(ctx context.Context, tx pgx.Tx, table Table) (count int64, err error) {
+	names := columnNames()
+	if s.readIn != nil {
+		names += ", read_in"
+	}
 	err = s.send(func(data *chunkReader) error {
-		copied, err := tx.Conn().PgConn().CopyFrom(ctx, data, table.copySQL())
+		copied, err := tx.Conn().PgConn().CopyFrom(ctx, data, table.copySQL(names))
 		count = copied.RowsAffected()
 		return err
 	})
@@ -141,13 +147,17 @@ func (s *rowSource) appendRow(b []byte, r *client.Record) (_ []byte, err error) 
 	if len(r.Headers) > 0 && err == nil {
 		headers, err = headersAsJSONB(r.Headers)
 	}
-	b = be.AppendUint16(b, uint16(len(columns)))
+	b = be.AppendUint16(b, uint16(len(columns))+uint16(wire.Flag(s.readIn != nil, 1)))
 	for _, number := range [...]uint64{r.Commit, r.Offset, r.Session, r.Request} {
 		b = be.AppendUint64(be.AppendUint32(b, 8), number)
 	}
 	b = be.AppendUint16(be.AppendUint32(appendTime(b, r.Time), 2), uint16(s.batch.Group))
 	b = appendField(appendField(appendField(appendNullable(b, view), r.Topic), r.Credential), r.Payload)
-	return appendNullable(appendTime(appendNullable(b, tag), r.Expires), headers), err
+	b = appendNullable(appendTime(appendNullable(b, tag), r.Expires), headers)
+	if s.readIn != nil {
+		b = be.AppendUint16(be.AppendUint32(b, 2), uint16(s.readIn(&s.batch)))
+	}
+	return b, err
 }
 
 func appendField[T string | []byte](b []byte, value T) []byte {
