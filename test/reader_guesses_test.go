@@ -2,6 +2,7 @@ package test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"corvale.example/harrowgate/internal/lab/knownbug"
@@ -39,4 +40,14 @@ func TestAKafkaPartitionIsToldOfNoLossInATopicThatTwoGatewaysWrite(t *testing.T)
 		shown = fmt.Errorf("one record is lost, and the partitions get the codes %d and %d", zero.code, one.code)
 	}
 	knownbug.Allow(t, shown)
+}
+
+// See journal/kafka-groups-and-losses.md.
+func TestAKafkaClientWithTheIDOfAGroupsReaderIsToldOfALoss(t *testing.T) {
+	reader, _ := ownOffsetAtLoss(t)
+	var shown error
+	if got := reader.sibling(reader.id).readThroughLoss(reader.committed("billing", 0)); !slices.Contains(got, "LOSS") {
+		shown = fmt.Errorf("it has read %v past a deleted record, without an error", got)
+	}
+	knownbug.Expect(t, shown)
 }
