@@ -1,11 +1,21 @@
 package test
 
 import (
+	"errors"
 	"path/filepath"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/releases"
 	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/salvage"
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // A rebuild on a spare revokes the replica's name by the cluster's date, which the operator's clock need not have reached.
@@ -45,4 +55,73 @@ func TestASuccessorsReplicasAreDatedAfterTheRevocationsThatItInherits(t *testing
 			}
 		})
 	}
+}
+
+// withFastClock runs a function in which time.Now is ahead, and stands still. That function must use no network.
+func withFastClock(t *testing.T, ahead time.Duration, run func()) {
+	shown := time.Now().Add(ahead)
+	synctest.Test(t, func(*testing.T) {
+		time.Sleep(time.Until(shown))
+		run()
+	})
+}
+
+func TestAFastClockExpiresNoCommandInASalvageOfFormat7(t *testing.T) {
+	c := buildRelease(t, releases.Format7).startAs(t, smallCluster)
+	valve := c.valve()
+	c.send(c.client("control", 1), commandFor("valid", 30*time.Minute))
+	c.agree()
+	c.must(c.Close())
+	out := filepath.Join(t.TempDir(), "next")
+	var err error
+	withFastClock(t, time.Hour, func() { _, _, err = salvage.Run(c.Config, salvage.Survivor{Data: c.Replicas[0].Data}, out, true) })
+	c.must(err)
+	valve.cluster = c.launchSuccessor(out)
+	valve.ready()
+	valve.command(argv("restore finish --deliver-commands --without-names --timeout 50s"))
+	valve.expectRead(valve.listen(), `by="go" [valid]`)
+}
+
+// The other group and the edge still run the release, so the salvaged group must stay in its format.
+func TestAGroupsSalvageTakesTheDateFromTheOtherGroups(t *testing.T) {
+	c := buildRelease(t, releases.Format7).startAs(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
+	c.must(local.Each(c.Group(1), (*local.Replica).Kill))
+	groups, err := admin.OpenGroups(c.Config)
+	c.must(err)
+	defer groups.Close()
+	told := groups[:1].Lags(c.ctx())
+	if len(told) != 1 {
+		t.Fatalf("group 0 told %v", told)
+	}
+	run := func(ahead time.Duration) (report salvage.Report, err error) {
+		survivor := salvage.Survivor{Place: 3, Data: c.Group(1)[0].Data, Lags: salvage.Lags{told[0] + ahead}}
+		withFastClock(t, ahead, func() { report, err = salvage.RunGroup(new(c.Config), survivor, nil, false) })
+		return report, err
+	}
+	if _, err := run(48 * time.Hour); err == nil || !strings.Contains(err.Error(), "this machine's clock is") {
+		t.Fatalf("with a clock that is two days fast: %v", err)
+	}
+	report, err := run(time.Hour)
+	c.must(err)
+	if date := time.UnixMilli(int64(report.Head.Clock)); time.Until(date) > time.Minute || report.Head.Format != uint8(wire.Format7) {
+		t.Errorf("the seam has the date %v, and format %d", date, report.Head.Format)
+	}
+}
+
+// The command sees the same as with a right clock and data that is two days old.
+func TestASalvageWithAClockThatIsTwoDaysFastMakesValidCertificates(t *testing.T) {
+	c := start(t, smallCluster)
+	c.agree()
+	c.must(c.Close())
+	var next config.Cluster
+	var err error
+	withFastClock(t, 48*time.Hour, func() {
+		next, _, err = salvage.Run(c.Config, salvage.Survivor{Data: c.Replicas[0].Data}, filepath.Join(t.TempDir(), "next"), true)
+	})
+	c.must(err)
+	credential, err := pki.Load(next.CredentialPath("replica-0"))
+	if c.must(err); !credential.ValidAt(time.Now()) {
+		err = errors.New("the new replicas refuse each other until tomorrow")
+	}
+	knownbug.Expect(t, err)
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -148,6 +149,7 @@ func followSeats(op *cli.Operator, survivor salvage.Survivor) {
 
 func salvageGroup(ctx context.Context, op *cli.Operator, survivor salvage.Survivor) error {
 	group := op.Client.Group.Index
+	survivor.Lags = slices.Concat(op.Groups[:group], op.Groups[group+1:]).Lags(ctx)
 	names, current, _ := op.Groups.Names(ctx) // "restore finish" asks again
 	report, err := salvage.RunGroup(&op.Cluster, survivor, names, current)
 	if err != nil {

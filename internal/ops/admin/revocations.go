@@ -83,3 +83,21 @@ func (c *Client) AwaitRevocationsSaved(ctx context.Context, commit uint64) error
 	}
 	return nil
 }
+
+// Lags returns, for each group whose primary answers, how far its date is behind this machine's clock.
+func (gs Groups) Lags(ctx context.Context) []time.Duration {
+	lags, _ := AskGroups(gs, func(c *Client) (*time.Duration, error) {
+		told, err := c.Revoked(ctx, c.Glance(ctx), []string{pki.AdminName})
+		if err != nil {
+			return nil, err
+		}
+		return new(time.Since(told.Date)), nil
+	})
+	var told []time.Duration
+	for _, lag := range lags {
+		if lag != nil {
+			told = append(told, *lag)
+		}
+	}
+	return told
+}

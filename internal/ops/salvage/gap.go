@@ -31,7 +31,8 @@ type Seam struct {
 	Lineup      vsr.Lineup // of the new history's replicas,
 	Replicas    int        // which are so many
 	Random      func() uint64
-	Now         time.Time              // by one machine's clock, which may be wrong: see firstClock
+	Now         time.Time              // by a clock that may be wrong: see firstClock
+	Unchecked   bool                   // no running node has told the date, so the seam needs a format in which Now cannot end an expiry
 	Revocations []registry.RevokedName // which the survivor may lack
 	Earlier     []registry.Salvage     // of the same group, whose histories readers may have seen
 	Follow      [][]byte               // the commands that tell of the register's followers, whose holds the survivor may lack
@@ -156,13 +157,16 @@ func following(head vsr.Header, skipped wire.Commit, numbers int, buf []byte) vs
 }
 
 // entries returns those that follow the survivor's last. The first skips so many commit numbers,
-// and begins the history. A successor is at least in format 5, and in the one that its names, its map and its patch need.
+// and begins the history. A successor is at least in format 5, and in the one that its names, its map, its patch and its clock need.
 func (s Seam) entries(head vsr.Header, skip wire.Commit, timing broker.Timing, revocations []registry.Revocation) []vsr.Entry {
 	var entries []vsr.Entry
 	head.View = max(head.View, cmp.Or(s.enters, s.Lineup).FirstView())
 	head.Format = max(head.Format, uint8(s.Map.Format()))
 	if s.patch != nil && len(s.patch.losses) > 0 {
 		head.Format = max(head.Format, uint8(rule.ArchiveHoles))
+	}
+	if s.Unchecked {
+		head.Format = max(head.Format, uint8(rule.SeamBeginsJump))
 	}
 	for _, name := range s.lacking {
 		head.Format = max(head.Format, uint8(name.Format()))

@@ -115,7 +115,19 @@ func TestSeamTellsOfNewCertificatesBeforeItRevokesOldOnes(t *testing.T) {
 func TestAFastClockEndsNoExpiryInASeamOfFormat7(t *testing.T) {
 	state, head := survivorOf(wire.Format7)
 	expiry := state.ExpiryClock()
-	for _, e := range (Seam{Now: lost.Add(time.Hour)}).entries(head, 1000, state.Timing(), nil) {
+	for _, e := range (Seam{Now: lost.Add(time.Hour), Unchecked: true}).entries(head, 1000, state.Timing(), nil) {
+		state.Apply(e, nil)
+	}
+	if added := state.ExpiryClock() - expiry; added > 1 || state.Err() != nil {
+		t.Errorf("the seam adds %d ms to the expiry clock: %v", added, state.Err())
+	}
+}
+
+// The command sees the same as with a right clock and data that is three days old.
+func TestAClockThatIsThreeDaysFastEndsNoExpiry(t *testing.T) {
+	state, head := survivorOf(wire.Format8)
+	expiry := state.ExpiryClock()
+	for _, e := range (Seam{Now: lost.Add(72 * time.Hour), Unchecked: true}).entries(head, 1000, state.Timing(), nil) {
 		state.Apply(e, nil)
 	}
 	var shown error

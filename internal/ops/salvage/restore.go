@@ -237,8 +237,9 @@ func (p Promotion) Join(others []config.Cluster) (err error) {
 	return errors.Join(err, registry.Of(p.successor).DropDeletedFactories(registry.OfEach(append([]config.Cluster{p.from.old}, others...))))
 }
 
-// Seam returns that of a group, but for its Parent. The report has what could not be read.
-func (p Promotion) Seam(group int, told registry.RegisterMark) (Seam, Report, error) {
+// Seam returns that of a group, but for its Parent, given the standby's clocks. The report has what could not be read.
+func (p Promotion) Seam(group int, told registry.RegisterMark, lags Lags) (Seam, Report, error) {
+	p.from.lags = lags
 	return p.from.seam(p.successor, p.successor, group, told)
 }
 

@@ -106,6 +106,7 @@ type Survivor struct {
 	Listeners folders.Running // where they listen
 	Leave     func(Trace)     // as in Restore
 	Revoked   Replacement     // likewise
+	Lags      Lags            // of the other groups' primaries
 }
 
 // Run makes a successor of old in dir, from a survivor, which it only reads. The same replica of the successor gets the log.
@@ -286,9 +287,10 @@ func RunGroup(c *config.Cluster, survivor Survivor, names []broker.Name, current
 	}
 	group, _ := c.Seat(survivor.Place)
 	from, err := newSource(*c, *c, nil, true)
-	if err != nil {
+	if err = errors.Join(err, survivor.Lags.Check()); err != nil {
 		return report, err
 	}
+	from.lags = survivor.Lags
 	from.place, from.data, from.seen[group.Index], from.leave = survivor.Place, survivor.Data, survivor.Seen, survivor.Leave
 	if from.blocked, err = readBlocklists(from.replicaFolders(), survivor.Revoked); err != nil {
 		return report, err
@@ -332,6 +334,7 @@ type source struct {
 	blocked  blocklists     // of the old replicas' folders
 	seen     Trace          // what the backup, a running node or the Witnesses know
 	leave    func(Trace)    // tells the Witnesses
+	lags     Lags           // of the nodes that will go on running
 	replace  bool           // it is no rehearsal
 	trial    bool           // no client will use the successor, so later ones need not know of it
 }
@@ -371,7 +374,7 @@ func (s source) fill(successor, recorder config.Cluster, amend func(*Seam)) (rep
 func (s source) seam(successor, recorder config.Cluster, group int, told registry.RegisterMark) (seam Seam, found Report, err error) {
 	seam = Seam{
 		ID: successor.History(group), Group: group, Lineup: vsr.Lineup(successor.Lineup(group).Number), Replicas: successor.SizeOf(group),
-		Facts: s.rememberedFacts(), Map: successor.Map(), Random: rand.Uint64, Now: time.Now(),
+		Facts: s.rememberedFacts(), Map: successor.Map(), Random: rand.Uint64, Now: time.Now().Add(-s.lags.ahead()), Unchecked: len(s.lags) == 0,
 	}
 	if seam.Revocations, err = registry.Of(recorder).Revocations(); err != nil {
 		return seam, found, err

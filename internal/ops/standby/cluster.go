@@ -69,7 +69,8 @@ type Node struct {
 	isReplica bool
 	remotes   []remote // one for each credential that it may accept
 	order     startOrder
-	unreached bool // the last order found no connection
+	lag       time.Duration // of its clock behind this machine's
+	unreached bool          // the last order found no connection
 }
 
 // Open returns the standby whose folder this is.
@@ -139,6 +140,7 @@ func askAll(ctx context.Context, timeout time.Duration, nodes []*Node, path stri
 			defer cancel()
 			n.Standing = Standing{}
 			err := n.ask(ctx, path, order(n), &n.Standing)
+			n.lag = time.Since(n.Date)
 			cause, _ := errors.AsType[*net.OpError](err)
 			n.unreached = cause != nil && cause.Op == "dial"
 			n.Promoted, n.Error = errors.Is(err, errStarted) || err == nil && path == pathStart, ""

@@ -37,7 +37,7 @@ type decision struct {
 // the others or after a crash. It needs most of each group's replicas, and the data of one.
 func (c *Cluster) Promote(ctx context.Context, parent config.Cluster, replace bool) (groups []salvage.Restored, err error) {
 	c.Inspect(ctx)
-	if err := c.checkReleases(); err != nil {
+	if err := cmp.Or(c.checkReleases(), c.lags().Check()); err != nil {
 		return nil, err
 	}
 	if c.afresh = c.noneStarted(); c.afresh && c.mark.Decided != nil {
@@ -75,6 +75,16 @@ func (c *Cluster) Promote(ctx context.Context, parent config.Cluster, replace bo
 		groups = append(groups, g.restored())
 	}
 	return groups, nil
+}
+
+// lags compares this machine's clock with those of the replicas that wait, by their last answers.
+func (c *Cluster) lags() (lags salvage.Lags) {
+	for _, n := range c.Nodes {
+		if n.isReplica && !n.Date.IsZero() {
+			lags = append(lags, n.lag)
+		}
+	}
+	return lags
 }
 
 // noneStarted reports whether the last answers prove that no node has started. An earlier promotion then
@@ -259,7 +269,7 @@ func (n *Node) copied() wire.Commit {
 // graft has a group's replicas add a seam after the leader's log, and returns it.
 func (c *Cluster) graft(ctx context.Context, promotion salvage.Promotion, group int, leader *Node) (Graft, error) {
 	replicas := those(c.replicasOf(group), waiting)
-	seam, found, err := promotion.Seam(group, leader.Told)
+	seam, found, err := promotion.Seam(group, leader.Told, c.lags())
 	if err != nil {
 		return Graft{}, err
 	}

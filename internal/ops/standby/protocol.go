@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"time"
 
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/salvage"
@@ -79,7 +80,7 @@ func handle[T any](n *node, do func(context.Context, T) error) http.HandlerFunc 
 		err := do(ctx, order)
 		reading := n.mirror != nil && n.mirror.last.underWay() // first, so that a round which has ended has left its outcome
 		standing := n.stand()
-		if standing.Newest = wire.LatestFormat; n.mirror != nil {
+		if standing.Newest, standing.Date = wire.LatestFormat, time.Now(); n.mirror != nil {
 			standing.Extracts = *n.mirror.extracts.through.Load()
 		}
 		if standing.Reading = reading; reading && standing.Trouble == "" {

@@ -93,6 +93,8 @@ type Standing struct {
 	Outgrown bool   `json:"outgrown,omitempty"`
 	Grafted  *Graft `json:"-"`
 
+	// Date is the time by the node's own clock. Releases before 0.8.0 leave it out.
+	Date time.Time `json:"-"`
 	// Newest is the highest format that the node's release reads. Releases before 0.7.0 leave it out.
 	Newest wire.Format `json:"-"`
 	// Outpaced says that its Trouble is a backup which only a later release can read.
