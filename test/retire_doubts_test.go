@@ -11,7 +11,6 @@ import (
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/edge/signing"
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -110,10 +109,15 @@ func TestRetireWaitsForACopyThatOnlyALostAuthorityFolderHadRecorded(t *testing.T
 	w.must(w.Signer.Kill(), w.Edges[0].Start())
 	w.run("rm -r $GRID/authority; cp -a backup $GRID/authority")
 	w.command(argv("status --wait --timeout 55s"))
-	_, refusal := w.tryCommand("authority", "retire")
-	var shown error
-	if refusal == nil {
-		shown = errors.New("the copy is shut out")
-	}
-	knownbug.Expect(t, shown)
+	w.commandFails(argv("authority retire"), "signed.db lacks a part", "nothing was retired")
+}
+
+func TestRetireWaitsForACopyThatConnectedJustBeforeItsEdgeCrashed(t *testing.T) {
+	w := startWithACopy(t)
+	w.awaitSighting("billing.pem")
+	w.must(w.Signer.Kill())
+	w.useTheCopy()
+	w.must(w.Edges[0].Kill(), w.Edges[0].Start())
+	w.command(argv("status --wait --timeout 55s"))
+	w.commandFails(argv("authority retire"), "billing", "nothing was retired")
 }

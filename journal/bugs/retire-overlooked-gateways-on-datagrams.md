@@ -8,4 +8,4 @@
 - **Tests:** `TestRetireWaitsForAGatewayThatSendsOnlyDatagrams`, `TestARollCallAsksOldTicketsEachRoundAtABoundedRate`.
 - **Cost:** In a rotation, two handshakes a day for each gateway that has yet to renew.
 - **Second fix:** One rotation in 16 had the same stamp as the one before. `rotate` now draws authorities until it has one whose stamp differs: `TestNoRotationHasTheStampOfTheOneBefore`.
-- **Still open:** `install` cannot draw again, since the stamp comes from the certificate that the utility has signed. One such rotation in 16 repeats the stamp of an `install` before it. If it begins within five days of that one's end, it does not ask the holders of that one's tickets.
+- **Third fix:** `install` cannot draw again, since the stamp comes from the certificate that the utility has signed. One such rotation in 16 repeats the stamp of an `install` before it, and so does not ask the holders of that one's tickets. The folder now notes each rotation's stamp and end, and `retire` refuses until those tickets have ended: `TestRetireDoubtsJustTheRotationsThatRepeatARecentStamp`. That is five days at most, and clients have seven to renew by default. A rotation that 0.7.0 ended has no such note.

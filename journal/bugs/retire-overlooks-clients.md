@@ -11,6 +11,8 @@
 - **Fifth fix:** An edge that was removed while it was down, with `--stolen` or from another folder took its handshakes with it. The folder now lists the removed edges that have handed theirs over, or were gone before the rotation, and `retire` refuses for any other: `TestRetireRefusesIfAnEdgeWasRemovedWithItsHandshakes`.
 - **Tried and undone:** An edge noted on disk that it ran in a rotation without a signer, and after a crash made `retire` refuse. That worked, but `TestAFleetWritesThroughARotation` then failed: a rotation must end without `--force` though edges and the signer are killed. The edge cannot tell a crash that lost a handshake from one that lost none.
 - **Needless refusals:** A client of 0.5.0 that has renewed counts until it closes its old connection, since it does not say which copy it holds.
-- **Still open:** A restored `authority/` lacks the handshakes that were recorded since its backup. Edges could remember the signer's last report, for `retire` to look for in `signed.db`. That has not been tried. A copy that makes no connection leaves the same traces as one that does not exist. Two stock clients of which one renews look like one that connects and then renews. The review confirmed both arguments. An edge that crashes while the signer is down loses its last second or two of handshakes, or up to 18 s if it holds very many. Saving each before it is served would make handshakes wait for the edge's disk.
+- **Sixth fix:** An edge that crashed while the signer was down lost its last seconds of handshakes. It now appends each one of the old authority to a file, and syncs that before it serves the client. Those that arrive together share a sync, and each save of `handshakes.bin` begins a new file, so repeats do not fill it. A stuck disk delays a client by a second and no more, since serving matters more than the record. The tests are `TestAnEdgeThatCrashesJustAfterAHandshakeDoesNotHideIt` and `TestRetireWaitsForACopyThatConnectedJustBeforeItsEdgeCrashed`.
+- **Seventh fix:** A restored `authority/` lacked the handshakes that were recorded since its backup, and nothing showed that. Each run of the signer now counts its writes to `signed.db`, and gives the edges that count as a receipt. `retire` refuses if the file lacks one. A single counter for the file would not do, since a restored file would count past it again. The test is `TestRetireWaitsForACopyThatOnlyALostAuthorityFolderHadRecorded`.
+- **What no fix can end:** A copy that makes no connection leaves the same traces as one that does not exist. Two stock clients of which one renews look like one that connects and then renews. The review confirmed both arguments.
 - **Tests:** `test/retire_test.go`, `TestACopyCountsUntilItHasMovedHoweverLongItIsSilent`, and those of `internal/edge/signing`. `TestRetireWaitsForACopyFromItsFirstConnection`, `TestRetireWaitsForACopyThatConnectsAgainAfterItsEdgeWasLost` and `TestAnEdgeThatCrashesRemembersTheHandshakesThatItHasSaved` show the remedy for what `retire` cannot know.
-- **Cost:** 25 bytes in each hello, and about 100 for each connection at an edge. A host that connects in a rotation and is then renamed or removed, as a container may be, holds up `retire` until its certificate is revoked.
+- **Cost:** In a rotation, a handshake with the old authority waits for a sync of the edge's disk. 25 bytes in each hello, and about 100 for each connection at an edge. A host that connects in a rotation and is then renamed or removed, as a container may be, holds up `retire` until its certificate is revoked.

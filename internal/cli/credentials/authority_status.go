@@ -84,7 +84,10 @@ func describeAuthorities(ctx context.Context, cluster config.Cluster, limit uint
 	})
 	state.Complete, state.Lacking = !doubts.Incomplete, doubts.Lacking
 	if doubts.Unrecorded {
-		state.Doubts = append(state.Doubts, "authority/signed.db is missing, or newer than the rotation, so copies of credentials may be unlisted. Put it back if you have it.")
+		state.Doubts = append(state.Doubts, "authority/signed.db lacks a part of this rotation, as a backup or another folder's does. So copies of credentials may be unlisted. Use the signer's newest, if you have it.")
+	}
+	if !doubts.Hidden.IsZero() {
+		state.Doubts = append(state.Doubts, fmt.Sprintf("Until %s, gateways that send only datagrams may be unlisted, since edges cannot tell their tickets of the last rotation from new ones.", doubts.Hidden.UTC().Format(time.RFC3339)))
 	}
 	if doubts.Lost {
 		state.Doubts = append(state.Doubts, "Some handshakes of this rotation were not recorded, as when the signer is down for long or runs version 0.5.0. So copies of credentials may be unlisted.")

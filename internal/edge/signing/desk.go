@@ -48,6 +48,7 @@ type Desk struct {
 	news       chan struct{}
 
 	overflow overflow
+	trail    trail
 
 	mu        sync.Mutex
 	waiting   map[uint64]*waiter
@@ -98,7 +99,7 @@ func (d *Desk) linked() bool { return d.exchanges > 0 || time.Since(d.lastHeard)
 
 // Saw notes a client's certificate, if the register alone cannot tell that it is in use: it is a renewal, or from a rotation.
 // While the edge's own certificate has the pins of a rotation it notes them all, since a credential
-// may have a second holder that has not renewed. It returns what Uses needs to know of the connection.
+// may have a second holder that has not renewed. It may wait for the disk, and returns what Uses needs to know of the connection.
 func (d *Desk) Saw(state tls.ConnectionState, offered []string, rotation []pki.Pin) (peer any) {
 	id, err := pki.PeerIdentity(state)
 	if err != nil {
@@ -108,7 +109,6 @@ func (d *Desk) Saw(state tls.ConnectionState, offered []string, rotation []pki.P
 	key := sightingKey{string(cert.Signature), renewal.MarkIn(offered, cert.Raw)}
 	v := visitorOf(state, id, key.Mark)
 	d.mu.Lock()
-	defer d.mu.Unlock()
 	d.postdated.note(id, date)
 	seen := sighting{Certificate: cert.Raw, First: now, Last: now}
 	if v != nil && len(rotation) > 1 {
@@ -118,14 +118,28 @@ func (d *Desk) Saw(state tls.ConnectionState, offered []string, rotation []pki.P
 			d.recent.note(*v, now)
 		}
 	}
+	d.mu.Unlock()
 	if !id.Transient && (id.Renewed != 0 || len(id.Trust)+len(rotation) > 0) {
-		d.seen.note(key, seen)
-		nowait.Send(d.news)
+		d.hold(key, seen)
 	}
 	if v == nil {
 		return nil
 	}
 	return &connection{*v, sinceStart()}
+}
+
+// hold keeps a sighting for the signer. One of a rotation's old authority is on the disk when it returns, unless the disk fails.
+func (d *Desk) hold(key sightingKey, seen sighting) {
+	d.mu.Lock()
+	d.seen.note(key, seen)
+	d.mu.Unlock()
+	nowait.Send(d.news)
+	if seen.Behind == nil {
+		return
+	}
+	if err := d.trail.add(spilled{[]byte(key.Signature), key.Mark, seen}); err != nil {
+		d.log.Warn(cannotStore, "error", err)
+	}
 }
 
 // Ask returns a new certificate for the client of a connection, as a credential without its key.

@@ -29,6 +29,10 @@ const (
 	recordPatience = time.Second
 	// The file is written at most once in savePause, plus saveRest for each sighting in it.
 	savePause, saveRest = time.Second, time.Millisecond
+	// maxReceipts bounds the runs of signers in one rotation.
+	maxReceipts = 1 << 14
+
+	cannotStore = "cannot store the handshakes of this rotation, so keep the signer running"
 )
 
 type sightingKey struct {
@@ -57,6 +61,9 @@ type sightings struct {
 	Held   map[sightingKey]sighting
 	Lost   pki.Pin // the old authority of the last rotation in which one was lost
 	Latest pki.Pin // and of the last in which one was made
+	// Receipts are for those of the old authority ReceiptsOf that signers have taken.
+	Receipts   renewal.Receipts
+	ReceiptsOf pki.Pin
 
 	unshown bool // some may be
 	unsaved bool
@@ -103,7 +110,22 @@ func (s *sightings) settle(report *renewal.Report, now time.Time) {
 		case seen.shown.run == report.Run && seen.shown.number <= report.Recorded:
 			delete(s.Held, key)
 			s.unsaved = s.unsaved || seen.Rotation != ""
+			if seen.Behind != nil && seen.Rotation == s.Latest && report.Receipt.Count > 0 {
+				s.keep(report.Receipt)
+			}
 		}
+	}
+}
+
+// keep notes a receipt for sightings of the latest rotation.
+func (s *sightings) keep(r renewal.Receipt) {
+	if s.ReceiptsOf != s.Latest || s.Receipts == nil {
+		s.ReceiptsOf, s.Receipts = s.Latest, renewal.Receipts{}
+	}
+	if _, known := s.Receipts[r.Series]; known || len(s.Receipts) < maxReceipts {
+		s.Receipts[r.Series] = max(s.Receipts[r.Series], r.Count)
+	} else {
+		s.lose(s.Latest)
 	}
 }
 
@@ -125,12 +147,19 @@ func (s *sightings) show(work *renewal.Work, report *renewal.Report, now time.Ti
 
 // Load reads the sightings in an edge's folder, before any other use of the desk. rotation is as for Saw.
 func (d *Desk) Load(dir string, rotation []pki.Pin) {
-	d.overflow.path = filepath.Join(dir, overflowFile)
+	d.overflow.path, d.trail.dir = filepath.Join(dir, overflowFile), dir
 	text, err := os.ReadFile(filepath.Join(dir, SightingsFile))
 	if err == nil {
 		err = gob.NewDecoder(bytes.NewReader(text)).Decode(&d.seen)
+	} else if errors.Is(err, os.ErrNotExist) {
+		err = nil
 	}
-	if err != nil && !errors.Is(err, os.ErrNotExist) && len(rotation) > 0 {
+	err = errors.Join(err, d.trail.each(func(s spilled) {
+		if key := (sightingKey{string(s.Signature), s.Mark}); s.Seen.Last.After(d.seen.Held[key].Last) {
+			d.seen.note(key, s.Seen)
+		}
+	}))
+	if err != nil && len(rotation) > 0 {
 		d.log.Warn(`cannot read the handshakes of this rotation, so "authority retire" will refuse`, "file", SightingsFile, "error", err)
 		d.seen.lose(rotation[0])
 	}
@@ -153,24 +182,31 @@ func (d *Desk) KeepSaving(ctx context.Context, dir string) {
 			err, due = errors.Join(err, unsaved), time.Now().Add(saveRest*time.Duration(count))
 		}
 		if err != nil {
-			d.log.Warn("cannot store the handshakes of this rotation, so keep the signer running", "error", err)
+			d.log.Warn(cannotStore, "error", err)
 		}
 	}
 }
 
 func (d *Desk) save(dir string) (count int, _ error) {
 	d.mu.Lock()
-	if !d.seen.unsaved {
-		d.mu.Unlock()
+	unsaved := d.seen.unsaved
+	d.mu.Unlock()
+	if !unsaved {
 		return 0, nil
 	}
-	copied := sightings{Held: maps.Clone(d.seen.Held), Lost: d.seen.Lost, Latest: d.seen.Latest}
+	d.trail.setAside()
+	d.mu.Lock()
+	copied := d.seen
+	copied.Held, copied.Receipts = maps.Clone(copied.Held), maps.Clone(copied.Receipts)
 	d.seen.unsaved = false
 	d.mu.Unlock()
 	var text bytes.Buffer
 	err := gob.NewEncoder(&text).Encode(copied)
 	if err == nil {
 		err = errors.Join(renameio.WriteFile(filepath.Join(dir, SightingsFile), text.Bytes(), 0o600, renameio.WithTempDir(dir)), vfs.OS(dir).SyncDir())
+	}
+	if err == nil {
+		d.trail.dropEarlier()
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -4,11 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
+	"corvale.example/harrowgate/internal/base/sparselog"
 	"corvale.example/harrowgate/internal/proto/renewal"
 )
 
@@ -129,14 +130,22 @@ func TestADamagedOverflowCountsAsALossInItsRotationAlone(t *testing.T) {
 }
 
 func TestAnEdgeThatCrashesJustAfterAHandshakeDoesNotHideIt(t *testing.T) {
-	dir, d, restarted := t.TempDir(), NewDesk(nil, nil, nil), NewDesk(nil, nil, nil)
+	dir := t.TempDir()
 	meetFleet(t, dir, 1, time.Now())
-	d.Load(dir, nil)
-	d.seen.note(sightingKey{Signature: "copy"}, sighting{Rotation: "old", Behind: &renewal.Client{Name: "copy"}})
-	restarted.Load(dir, nil)
-	var shown error
-	if page := restarted.Uses(renewal.UsesQuery{Authority: "old"}, nil); len(page.Uses) < 2 && !page.Lost {
-		shown = errors.New("it neither lists the handshake nor says that it has lost one")
+	for i, beforeCrash := range []func(*Desk){
+		func(*Desk) {},
+		func(d *Desk) { d.trail.setAside() }, // a save has begun
+		func(d *Desk) { _ = d.trail.write([]byte("\n{\"torn")) },
+		func(*Desk) {},
+		func(d *Desk) { _, _ = d.save(dir) },
+	} {
+		d, restarted, name := NewDesk(nil, nil, sparselog.New(slog.Default())), NewDesk(nil, nil, nil), fmt.Sprint("copy-", i)
+		d.Load(dir, nil)
+		d.hold(sightingKey{Signature: name}, sighting{Last: time.Now(), Rotation: "old", Behind: &renewal.Client{Name: name}})
+		beforeCrash(d)
+		restarted.Load(dir, nil)
+		if page := restarted.Uses(renewal.UsesQuery{Authority: "old"}, nil); len(page.Uses) != i+2 || page.Lost {
+			t.Fatalf("after crash %d it has %+v", i, page)
+		}
 	}
-	knownbug.Expect(t, shown)
 }

@@ -2,6 +2,7 @@ package signing
 
 import (
 	"crypto/tls"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -89,6 +90,9 @@ func (d *Desk) Uses(query renewal.UsesQuery, open []any) (page renewal.UsesPage)
 		add(seen)
 	}
 	page.Lost = d.seen.Lost == query.Authority || unread != nil
+	if d.seen.ReceiptsOf == query.Authority {
+		page.Receipts = maps.Clone(d.seen.Receipts)
+	}
 	d.mu.Unlock()
 	slices.SortFunc(page.Uses, func(a, b renewal.Use) int { return strings.Compare(a.Name, b.Name) })
 	for end := usesPage; end < len(page.Uses); end++ {

@@ -1,9 +1,12 @@
 package registry
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -28,6 +31,36 @@ var copiesBucket = []byte("copies")
 
 // begunBucket has a key for each authority that BeginCopies was given.
 var begunBucket = []byte("begun")
+
+// receiptsBucket has the count of each renewal.Receipt's series, up to which the file lacks no write.
+var receiptsBucket = []byte("receipts")
+
+func countIn(receipts *bbolt.Bucket, series string) uint64 {
+	if receipts == nil || len(receipts.Get([]byte(series))) != 8 {
+		return 0
+	}
+	return binary.BigEndian.Uint64(receipts.Get([]byte(series)))
+}
+
+// putReceipt leaves the count as it is if the file has missed a write, as when it was put back under a running signer.
+func putReceipt(tx *bbolt.Tx, r renewal.Receipt) error {
+	b, err := tx.CreateBucketIfNotExists(receiptsBucket)
+	if err != nil || countIn(b, r.Series)+1 != r.Count {
+		return err
+	}
+	return b.Put([]byte(r.Series), binary.BigEndian.AppendUint64(nil, r.Count))
+}
+
+// Honours reports whether the record has all the writes of the rotation to an authority for which an edge has receipts.
+func (folder Folder) Honours(authority pki.Pin, receipts renewal.Receipts) (bool, error) {
+	lacking := maps.Clone(receipts)
+	maps.DeleteFunc(lacking, func(series string, _ uint64) bool { return !strings.HasPrefix(series, string(authority)) })
+	err := folder.useSigned(false, func(tx *bbolt.Tx) error {
+		maps.DeleteFunc(lacking, func(series string, count uint64) bool { return countIn(tx.Bucket(receiptsBucket), series) >= count })
+		return nil
+	})
+	return len(lacking) == 0, err
+}
 
 func copiesKey(c renewal.Client) []byte { return []byte(c.Name + "\t" + string(c.Role)) }
 
@@ -150,8 +183,8 @@ func readCopies(text []byte, authority pki.Pin) (c Copies, err error) {
 	return c, err
 }
 
-// RecordHandshakes notes some of the rotation to an authority, durably.
-func (folder Folder) RecordHandshakes(authority pki.Pin, handshakes []Handshake) error {
+// RecordHandshakes notes some of the rotation to an authority, durably, with the receipt that will be given for them, if any.
+func (folder Folder) RecordHandshakes(authority pki.Pin, handshakes []Handshake, receipt renewal.Receipt) error {
 	return folder.updateSigned(time.Now().UnixNano(), func(tx *bbolt.Tx) error {
 		b, err := tx.CreateBucketIfNotExists(copiesBucket)
 		for i := 0; i < len(handshakes) && err == nil; i++ {
@@ -163,7 +196,7 @@ func (folder Folder) RecordHandshakes(authority pki.Pin, handshakes []Handshake)
 				err = b.Put(key, text)
 			}
 		}
-		return err
+		return cmp.Or(err, putReceipt(tx, receipt))
 	})
 }
 

@@ -32,7 +32,7 @@ func TestACopyCountsUntilItHasMovedHoweverLongItIsSilent(t *testing.T) {
 		"a slow handshake crossed its move": {[]Handshake{shake(1, 1, 0), shake(0, 1, 20*time.Second)}, false},
 	} {
 		cluster, behind := Folder{dir: t.TempDir()}, false
-		err := errors.Join(os.Mkdir(filepath.Dir(cluster.file(signedFile)), config.FolderMode), cluster.RecordHandshakes("new", c.handshakes),
+		err := errors.Join(os.Mkdir(filepath.Dir(cluster.file(signedFile)), config.FolderMode), cluster.RecordHandshakes("new", c.handshakes, renewal.Receipt{}),
 			cluster.RecordedBehind("new", func(part []renewal.Client) error { behind = len(part) > 0; return nil }))
 		if err != nil || behind != c.behind {
 			t.Errorf("%s: a copy counts as in use: %v (%v)", name, behind, err)

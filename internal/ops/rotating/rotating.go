@@ -215,6 +215,9 @@ func (r *Rotator) Retire(ctx context.Context) error {
 		if err := r.step(ctx, a.At(pki.Rotation{Stage: pki.Retiring})); err != nil {
 			return err
 		}
+		if err := noteEnd(r.Cluster, a); err != nil {
+			return err
+		}
 	}
 	return r.step(ctx, a.At(pki.Rotation{}))
 }

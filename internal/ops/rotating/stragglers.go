@@ -25,7 +25,8 @@ const usesPatience = 5 * time.Second
 type Doubts struct {
 	Incomplete bool                // the register is newer than the authority
 	Lacking    []admin.RegisterEnd // the last grants of other copies of the register
-	Unrecorded bool                // some clients have moved, and the signer's record lacks a part of the rotation
+	Unrecorded bool                // the signer's record lacks a part of the rotation that may matter
+	Hidden     time.Time           // until then, gateways with tickets from the rotation before may make no handshake
 	Unshown    bool                // see renewal.UsesPage
 	Lost       bool                // the same
 	Removed    []string            // edges that were removed in the rotation, and whose last handshakes this folder lacks
@@ -41,7 +42,7 @@ type search struct {
 	unused   bool                                              // the register is empty
 	take     func(context.Context, []registry.Handshake) error // gets each page of an edge's uses
 
-	unshown, lost atomic.Bool
+	unshown, lost, unrecorded atomic.Bool
 
 	mu    sync.Mutex
 	found map[credentialKey]bool
@@ -75,6 +76,9 @@ func Stragglers(ctx context.Context, cluster config.Cluster, visit func(registry
 			return doubts, err
 		}
 	}
+	if doubts.Hidden, err = hiddenUntil(cluster, a); err != nil {
+		return doubts, err
+	}
 	isOld := func(g registry.Grant) bool {
 		doubts.Unrecorded = doubts.Unrecorded || !recorded && g.Seen != nil && g.Seen.Authority == s.fresh
 		return s.isOld(g)
@@ -89,6 +93,7 @@ func Stragglers(ctx context.Context, cluster config.Cluster, visit func(registry
 	// The edges come first, since what one has forgotten by now it has given to the signer.
 	doubts.Unasked = s.askEdges(ctx, operator)
 	doubts.Unshown, doubts.Lost = s.unshown.Load(), s.lost.Load()
+	doubts.Unrecorded = doubts.Unrecorded || s.unrecorded.Load()
 	if err := registry.Of(cluster).RecordedBehind(s.fresh, func(behind []renewal.Client) error { return s.addClients(ctx, behind) }); err != nil {
 		return doubts, err
 	}
@@ -148,19 +153,21 @@ func KeepHandshakes(ctx context.Context, cluster config.Cluster, edge int) error
 	if err != nil {
 		return err
 	}
-	s := &search{outgoing: a.Outgoing(), take: func(_ context.Context, uses []registry.Handshake) error {
+	s := &search{cluster: cluster, outgoing: a.Outgoing(), fresh: a.Newest(), take: func(_ context.Context, uses []registry.Handshake) error {
 		var made []registry.Handshake
 		for _, use := range uses {
 			if !use.Open { // which may be from before the rotation
 				made = append(made, registry.Handshake{Client: use.Client, First: use.Last, Last: use.Last, IsOld: true})
 			}
 		}
-		return registry.Of(cluster).RecordHandshakes(a.Newest(), made)
+		return registry.Of(cluster).RecordHandshakes(a.Newest(), made, renewal.Receipt{})
 	}}
 	if err := s.askEdge(ctx, admin.NewNode(operator, pki.RoleEdge, cluster.HTTPSAddresses()[place])); err != nil {
 		return err
 	} else if s.lost.Load() {
 		return errors.New("it has lost some")
+	} else if s.unrecorded.Load() {
+		return errors.New("it has given some to a signer whose record this folder lacks")
 	}
 	return accountFor(cluster, a.Newest(), edge)
 }
@@ -200,6 +207,9 @@ func (s *search) askAbout(ctx context.Context, edge admin.Node, authority pki.Pi
 		if page.Unshown {
 			s.unshown.Store(true)
 		}
+		if err == nil {
+			err = s.checkReceipts(page.Receipts)
+		}
 		if err != nil || len(page.Uses) == 0 {
 			return err
 		}
@@ -214,4 +224,12 @@ func (s *search) askAbout(ctx context.Context, edge admin.Node, authority pki.Pi
 		}
 		query.After = last
 	}
+}
+
+func (s *search) checkReceipts(receipts renewal.Receipts) error {
+	honoured, err := registry.Of(s.cluster).Honours(s.fresh, receipts)
+	if !honoured {
+		s.unrecorded.Store(true)
+	}
+	return err
 }

@@ -1,10 +1,14 @@
 package signer
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"crypto/x509"
 	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -41,6 +45,29 @@ type run struct {
 	name     string
 	recorded atomic.Uint64
 	failed   atomic.Bool
+}
+
+// A receiptBook numbers the signer's writes to the record of a rotation's handshakes.
+type receiptBook struct {
+	writing sync.Mutex
+	last    atomic.Pointer[renewal.Receipt]
+}
+
+func (b *receiptBook) latest() renewal.Receipt { return *cmp.Or(b.last.Load(), new(renewal.Receipt)) }
+
+func (b *receiptBook) record(folder registry.Folder, authority pki.Pin, handshakes []registry.Handshake) error {
+	b.writing.Lock()
+	defer b.writing.Unlock()
+	next := b.latest()
+	if !strings.HasPrefix(next.Series, string(authority)) {
+		next = renewal.Receipt{Series: string(authority) + rand.Text()}
+	}
+	next.Count++
+	if err := folder.RecordHandshakes(authority, handshakes, next); err != nil {
+		return err
+	}
+	b.last.Store(&next)
+	return nil
 }
 
 // A showing is the sightings with which an edge has answered one report.
@@ -140,7 +167,7 @@ func (s *signer) record(all ...sighting) error {
 	}
 	// These come first, so that no credential counts as moved while it is unknown which of its copies has.
 	if len(handshakes) > 0 {
-		if err := registry.Of(s.cluster).RecordHandshakes(authority.Newest(), handshakes); err != nil {
+		if err := s.receipts.record(registry.Of(s.cluster), authority.Newest(), handshakes); err != nil {
 			return err
 		}
 	}

@@ -33,11 +33,12 @@ const (
 )
 
 type signer struct {
-	cluster config.Cluster
-	log     *slog.Logger
-	sparse  *sparselog.Log
-	seen    chan showing
-	census  atomic.Pointer[renewal.Census]
+	cluster  config.Cluster
+	log      *slog.Logger
+	sparse   *sparselog.Log
+	seen     chan showing
+	census   atomic.Pointer[renewal.Census]
+	receipts receiptBook
 	// logBindings is bindingLog.commit.
 	logBindings func([]registry.Binding) (taken []bool, _ error)
 }
@@ -162,6 +163,7 @@ func (s *signer) exchange(ctx context.Context, address string, linked func()) er
 			current, report.Number = &run{name: rand.Text()}, 1
 		}
 		report.Census, report.Run, report.Recorded = s.census.Load(), current.name, current.recorded.Load()
+		report.Receipt = s.receipts.latest() // read second, so that it covers those
 		work, err := send(ctx, s.cluster, edge, report)
 		if err != nil {
 			return err

@@ -112,7 +112,18 @@ type UsesPage struct {
 	Lost bool `json:"lost,omitempty"`
 	// Unshown says that within UseCounts the edge has served a ticket whose gateway it could not yet ask for a handshake.
 	Unshown bool `json:"unshown,omitempty"`
+	// Receipts are those for which the edge has forgotten uses. A record that lacks one is an old copy, or another folder's.
+	Receipts Receipts `json:"receipts,omitempty"`
 }
+
+// A Receipt counts the writes that one run of a signer has made to its record, in one rotation.
+type Receipt struct {
+	Series string `json:"series"` // the pin of the new authority, and a random part
+	Count  uint64 `json:"count"`
+}
+
+// Receipts has the highest count of each series.
+type Receipts map[string]uint64
 
 // A Use is a handshake that was made so long ago, and whose connection may still be open.
 type Use struct {

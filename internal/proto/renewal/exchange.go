@@ -74,6 +74,8 @@ type Report struct {
 	Run      string `json:"run,omitempty"`
 	Number   uint64 `json:"number,omitempty"`
 	Recorded uint64 `json:"recorded,omitempty"`
+	// Receipt covers all that is recorded.
+	Receipt Receipt `json:"receipt,omitzero"`
 }
 
 // A Census is the signer's count of the fleet's certificates.
