@@ -70,6 +70,7 @@ func TestAFastClockExpiresNoCommandInASalvageOfFormat7(t *testing.T) {
 	c := buildRelease(t, releases.Format7).startAs(t, smallCluster)
 	valve := c.valve()
 	c.send(c.client("control", 1), commandFor("valid", 30*time.Minute))
+	c.store("later", 1) // which shows that the command was committed
 	c.agree()
 	c.must(c.Close())
 	out := filepath.Join(t.TempDir(), "next")
@@ -110,7 +111,7 @@ func TestAGroupsSalvageTakesTheDateFromTheOtherGroups(t *testing.T) {
 
 // The command sees the same as with a right clock and data that is two days old.
 func TestASalvageWithAClockThatIsTwoDaysFastMakesValidCertificates(t *testing.T) {
-	c := start(t, smallCluster)
+	c := start(t, local.Options{Replicas: 3, Edges: 1, Dir: t.TempDir()})
 	c.agree()
 	c.must(c.Close())
 	var next config.Cluster
