@@ -341,3 +341,32 @@ func TestAReplayTellsOfASpanThatIsGivenUpAndCanGoOn(t *testing.T) {
 		})
 	}
 }
+
+func TestNothingIsGivenUpThatASecondBackupHasWhichLacksOtherRecords(t *testing.T) {
+	a, second := startArchiving(t, t.TempDir), t.TempDir()
+	a.outgrowDisks()
+	a.awaitPruning()
+	commits := a.commitsOfReadings()
+	name, _ := a.hidePiece(commits[oldReading/2])
+	inBoth, _ := catalog.ParsePiece(name)
+	a.emptyCaches()
+	a.background("backup", "--follow", "--to", second)
+	a.eventually("the second backup lacks only that object", func() error {
+		primary, _ := a.roles()
+		for _, b := range a.status(primary).Backups {
+			if b.To == second && !b.CaughtUp.IsZero() && b.Uncopied == uint64(inBoth.Last-inBoth.First+1) {
+				return nil
+			}
+		}
+		return fmt.Errorf("the backups are %+v", a.status(primary).Backups)
+	})
+	a.hidePiece(commits[oldReading])
+	a.commandFails([]string{"archive", "give-up", "--force", "--from", a.to, "--timeout", "50s"}, "nothing was given up", "--from "+second+" --gone "+a.to)
+	spans := a.giveUp(second, "--gone", a.to)
+	left := a.outside(spans, commits)
+	if len(spans) != 1 || !slices.Contains(left, a.readings[oldReading]) {
+		t.Fatalf("it gives up %v", spans)
+	}
+	a.emptyCaches()
+	a.expectReadingsOf("meters/ --name billing --skip-released", left)
+}

@@ -136,7 +136,8 @@ func (c *Copier) Round(ctx context.Context) (caughtUp bool, err error) {
 			needs = c.noteClaims(t, &pulse)
 		}
 		if err = cmp.Or(t.save(ctx), err); err == nil {
-			c.needs, c.report.Uncopied = needs, c.uncopied(t).Entries()
+			c.needs = needs
+			c.reportCopies(c.uncopied(t), &pulse)
 		}
 	}
 	saved := c.w.Catalog()

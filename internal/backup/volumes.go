@@ -14,6 +14,7 @@ import (
 	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/replica/archived"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/moving"
@@ -111,6 +112,19 @@ func (c *Copier) uncopied(t *term) (lacked archived.Claims) {
 		})
 	}
 	return lacked
+}
+
+// reportCopies tells the group what this store lacks and has of the archive, so that nobody gives up an entry of which it has a copy.
+func (c *Copier) reportCopies(lacked archived.Claims, pulse *admin.Pulse) {
+	c.report.Uncopied, c.report.Copies = lacked.Entries(), nil
+	if !pulse.Format.Has(rule.ArchiveHoles) {
+		return
+	}
+	var proved archived.Claims
+	for _, needs := range pulse.Archives {
+		proved = proved.With(needs.Proved...)
+	}
+	c.report.Copies = proved.Without(lacked...).Bounded()
 }
 
 // DueCopies returns the task that copies the archived entries which this store lacks. It is like DueBase.

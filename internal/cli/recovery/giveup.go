@@ -96,7 +96,7 @@ func writeLostSpans(w io.Writer, store bucket.Store, spans []lostSpan, remedies 
 	}
 }
 
-// findRemedy fails unless all that it would give up is lost by the replicas' word too, and no following backup says that it has a copy.
+// findRemedy fails unless all that it would give up is lost by the replicas' word too, and every other following backup says that it lacks that too.
 func findRemedy(ctx context.Context, op *cli.Operator, group int, from *backup.Archive, gone string) (r groupRemedy, _ error) {
 	client, isHere := op.Groups[group], func(store string) bool { return archived.SameStore(store, from.Store.String()) }
 	asking, cancel := context.WithTimeout(ctx, op.Timeout)
@@ -116,8 +116,10 @@ func findRemedy(ctx context.Context, op *cli.Operator, group int, from *backup.A
 		return r, err
 	}
 	for _, b := range primary.Backups {
-		if !isHere(b.To) && !archived.SameStore(b.To, gone) && b.HasArchive() {
-			return r, fmt.Errorf(`the backup to %q has every archived record, as far as it knows; run "harrowgate archive switch" with that URL, or "backup verify" if that fails`, b.To)
+		if isHere(b.To) || archived.SameStore(b.To, gone) {
+			continue
+		} else if err := r.checkLackedBy(b); err != nil {
+			return r, err
 		}
 	}
 	check := client.CheckLosses()
@@ -126,6 +128,23 @@ func findRemedy(ctx context.Context, op *cli.Operator, group int, from *backup.A
 		err = check.Confirm(ctx, l.First, l.Last, !isHere(list.Proved()[archived.Search(list.Proved(), l.Last)].Store))
 	}
 	return r, err
+}
+
+// checkLackedBy fails if a backup has, or may have, any entry that is to be given up.
+func (r groupRemedy) checkLackedBy(b admin.Backup) error {
+	switch {
+	case b.CaughtUp.IsZero():
+		return fmt.Errorf(`the backup to %q has not said what it has; let it run until it has caught up, or if it is gone, run "harrowgate backup forget"`, b.To)
+	case b.HasArchive():
+		return fmt.Errorf(`the backup to %q has every archived record, as far as it knows; run "harrowgate archive switch" with that URL, or "backup verify" if that fails`, b.To)
+	}
+	for _, l := range r.Lacks {
+		if v := r.list.Proved()[archived.Search(r.list.Proved(), l.Last)]; len(b.Copies.Within(archived.Claim{Group: v.Group, First: l.First, Last: l.Last})) > 0 {
+			return fmt.Errorf("the backup to %q has records after commit %d that this store lacks; to give up only what both lack, run this with: --from %s --gone %s",
+				b.To, l.After, cli.ShellWords(b.To), cli.ShellWords(v.Store))
+		}
+	}
+	return nil
 }
 
 // damagedObjects names those that the replicas' readers have met.
