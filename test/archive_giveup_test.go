@@ -12,6 +12,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"corvale.example/harrowgate/internal/archive/volume"
 	"corvale.example/harrowgate/internal/backup/catalog"
@@ -369,4 +370,38 @@ func TestNothingIsGivenUpThatASecondBackupHasWhichLacksOtherRecords(t *testing.T
 	}
 	a.emptyCaches()
 	a.expectReadingsOf("meters/ --name billing --skip-released", left)
+}
+
+func TestAGiveUpTakesNothingFromTheOldBackupThatARestoreHasUndone(t *testing.T) {
+	old := startArchiving(t, t.TempDir, "--keep", "1h")
+	old.outgrowDisks()
+	until, kept := old.awaitBackup(old.to), slices.Clone(old.readings)
+	time.Sleep(2 * time.Millisecond) // a time has no finer part
+	old.write(5)
+	old.awaitBackup(old.to)
+	old.must(old.endBackup(syscall.SIGTERM))
+
+	a := &archiving{cluster: old.restoreFrom(old.to, "--until", until), to: t.TempDir(), readings: slices.Clone(old.readings)}
+	a.finishRestore()
+	a.endBackup = a.background("backup", "--follow", "--to", a.to)
+	a.eventually("the archive is on", func() error { _, err := a.tryCommand("retention", "--archive", a.to); return err })
+	history := a.primaryOf(0).History
+	a.eventually("the seam is in the new archive", func() error {
+		a.write(archiveMeters)
+		list, _, err := a.Admin.Volumes(a.ctx())
+		if err != nil || list.Local() < wire.Commit(history.Began) {
+			return errors.Join(err, errors.New("it is not"))
+		}
+		return nil
+	})
+	a.must(a.endBackup(syscall.SIGTERM), os.RemoveAll(a.to))
+	a.emptyCaches()
+	spans := a.giveUp(old.to, "--gone", a.to)
+	if len(spans) == 0 || spans[0].After > wire.Commit(history.Shared) {
+		t.Fatalf("it gives up %v, and the histories share the log through %d", spans, history.Shared)
+	}
+	read := strings.Count(a.command(argv("consume meters/ --name billing --skip-released --timeout 50s")), "\n")
+	if read < len(kept)-1 {
+		t.Errorf("it serves %d readings, and the old backup has %d", read, len(kept))
+	}
 }

@@ -1,7 +1,6 @@
 package test
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -34,13 +33,11 @@ func TestASuccessorTakesNoConsumerFromARehearsalOnItsHosts(t *testing.T) {
 	for _, r := range c.Replicas {
 		c.must(os.WriteFile(filepath.Join(dir, r.Name, past.NamesFile), []byte(fileText(filepath.Join(trial, r.Name, past.NamesFile))), 0o600))
 	}
-	var shown error
 	use(dir, func(next *cluster) {
 		if strings.Contains(next.command(argv("consumers --timeout 50s")), "trial") {
-			shown = errors.New("it has the rehearsal's consumer")
+			t.Error("it has the rehearsal's consumer")
 		}
 	})
-	knownbug.Expect(t, shown)
 }
 
 func TestAReplicaThatWasRebuiltWhileTheClocksWereAheadCanBeRenewed(t *testing.T) {

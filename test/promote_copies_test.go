@@ -2,7 +2,12 @@ package test
 
 import (
 	"bufio"
+	"bytes"
+	"context"
+	"encoding/gob"
+	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,13 +20,20 @@ import (
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/standby"
+	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 // pausedPromotion runs promote until it has decided, and is about to start the nodes. The result lets it go on to its end.
 func (c *cluster) pausedPromotion() (resume func() error) {
 	c.t.Helper()
+	return c.pausedPromotionUntil(c.t.Context())
+}
+
+// pausedPromotionUntil is pausedPromotion for a command that is killed when ctx ends.
+func (c *cluster) pausedPromotionUntil(ctx context.Context) (resume func() error) {
+	c.t.Helper()
 	stop := append(argv("-f -qq -e trace=/^rename -e inject=/^rename:signal=STOP -P"), filepath.Join(c.Dir, config.AdminFile))
-	cmd := exec.CommandContext(c.t.Context(), "strace", slices.Concat(stop, c.folderArgs(argv("promote --rehearsal --timeout 50s")...))...)
+	cmd := exec.CommandContext(ctx, "strace", slices.Concat(stop, c.folderArgs(argv("promote --rehearsal --timeout 50s")...))...)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
 	trace, err := cmd.StderrPipe()
@@ -87,13 +99,15 @@ func standbyWithOneAhead(t *testing.T, bulky int) (west *cluster, shared, ahead 
 }
 
 // awaitCopies waits until each node of a standby has opened its folder.
-func (c *cluster) awaitCopies() {
+func (c *cluster) awaitCopies() { c.awaitCopiesBut("") }
+
+func (c *cluster) awaitCopiesBut(name string) {
 	c.eventually("every node answers", func() error {
 		s, err := standby.Open(c.Config)
 		c.must(err)
 		s.Survey(c.ctx())
 		for _, n := range s.Nodes {
-			if !n.Ready && n.Grafted == nil {
+			if !n.Ready && n.Grafted == nil && !n.Promoted && n.Name != name {
 				return fmt.Errorf("%s: %s", n.Name, s.Problem(n))
 			}
 		}
@@ -141,4 +155,57 @@ func TestAPromotionThatAnotherOperatorHasOvertakenStartsNothing(t *testing.T) {
 	west.must(mentions(fmt.Sprint(first()), []string{"another copy of this folder"}))
 	west.must(second())
 	west.expectSorted("t", shared, ahead, west.store("west", 3))
+}
+
+func TestAPromotionGoesOnWithoutTheOnlyCurrentReplicaIfThatDiesAsItStarts(t *testing.T) {
+	west, shared, _ := standbyWithOneAhead(t, 160) // more than a replica may hold
+	first, others := west.Replicas[0], west.Replicas[1:]
+	running, kill := context.WithCancel(t.Context())
+	defer kill()
+	resume, ended := west.pausedPromotionUntil(running), make(chan error, 1)
+	west.must(local.Each(others, (*local.Replica).Kill)) // so that the first alone is started
+	go func() { ended <- resume() }()
+	west.eventually("it has started", func() error {
+		if standby.Waits(first.Dir) {
+			return errors.New("it waits")
+		}
+		return nil
+	})
+	kill()
+	<-ended
+	west.must(first.Kill(), local.Each(others, (*local.Replica).Start))
+	west.awaitCopiesBut("replica-0")
+	west.command(argv("promote --rehearsal --timeout 50s"))
+	later := west.store("west", 3)
+	west.must(first.Start())
+	west.awaitInLog(west.Replicas[1].Log, "revoked")
+	west.expectSorted("t", shared, later)
+}
+
+// The second operator's run takes the seam off one group, just before the first's starts the other.
+func TestAPromotionGoesOnThoughAnotherOperatorHasTakenOneGroupsSeamOff(t *testing.T) {
+	needStrace(t)
+	east, west, to := startWithStandby(t, local.Options{Replicas: 3, Edges: 1, Groups: 2})
+	stored := east.storeWidely("east")
+	west.awaitStandby(east.awaitBackup(to))
+	resume := west.pausedPromotion()
+	for _, r := range west.Group(1) {
+		west.takeSeamOff(r)
+	}
+	west.must(mentions(fmt.Sprint(resume()), []string{"another copy of this folder"}))
+	west.command(argv("promote --rehearsal --timeout 50s"))
+	west.expectSorted("t", stored, west.storeWidely("west"))
+}
+
+// takeSeamOff sends a standby's replica the order with which a promotion begins.
+func (c *cluster) takeSeamOff(r *local.Replica) {
+	operator, err := pki.Load(filepath.Join(c.Dir, "standby.pem"))
+	var order bytes.Buffer
+	c.must(err, gob.NewEncoder(&order).Encode(struct{ Hold, Withdraw bool }{true, true}))
+	web := http.Client{Transport: &http.Transport{TLSClientConfig: operator.ClientTLS(pki.RoleReplica), DisableKeepAlives: true}}
+	response, err := web.Post("https://"+c.Config.Replicas[slices.Index(c.Replicas, r)].Admin+"/v1/standby", "", &order)
+	c.must(err)
+	if c.must(response.Body.Close()); response.StatusCode != http.StatusOK {
+		c.t.Fatal(response.Status)
+	}
 }

@@ -124,7 +124,7 @@ func TestARehearsalsNamesAndLimitsCountNowhere(t *testing.T) {
 	real.command([]string{"backup", "--to", store, "--timeout", "50s"})
 	real.must(real.Close())
 
-	// A salvage and a restore leave it out. A successor whose hosts still have it takes only its consumers, and does not believe that those are all.
+	// A salvage and a restore leave it out. A successor whose hosts still have it takes nothing from it, and knows that it lacks the names of the lost time.
 	leave(c.Dir)
 	dir, report := c.salvageTo("--replace-parent")
 	if len(report.ForeignNames) != len(c.Replicas) || report.Retention.MaxAgeMS != 0 {
@@ -136,7 +136,7 @@ func TestARehearsalsNamesAndLimitsCountNowhere(t *testing.T) {
 	next.ready()
 	next.commandFails(argv("restore finish --timeout 50s"), "no names.bin shows")
 	next.command(argv("restore finish --without-names --timeout 50s"))
-	next.expectNames("billing  m/", "rehearsed  m/")
+	next.expectNames("billing  m/")
 	if retention := next.primaryOf(0).Retention; retention.MaxAgeMS != 0 {
 		t.Errorf("the successor has the retention %+v", retention)
 	}

@@ -10,16 +10,8 @@ import (
 
 	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
-	"corvale.example/harrowgate/internal/ops/standby"
 )
 
-func TestAPromotionGoesOnWithoutTheOnlyCurrentReplicaIfThatDiesAsItStarts(t *testing.T) {
-	west, _, _ := standbyWithOneAhead(t, 160) // more than a replica may hold
-	west.runUntil(func(string) bool { return !standby.Waits(filepath.Dir(west.Replicas[0].Data)) }, argv("promote --rehearsal")...)
-	west.must(west.Replicas[0].Kill())
-	_, shown := west.tryCommand(argv("promote --rehearsal --timeout 10s")...)
-	knownbug.Allow(t, shown)
-}
 
 func TestAHoldEndsOnceItsClusterHasReadTheArchivedRecords(t *testing.T) {
 	a := startArchiving(t, t.TempDir)

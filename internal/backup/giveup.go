@@ -22,8 +22,8 @@ type Remedy struct {
 }
 
 // Remedy returns that for the chosen ones of a group's proved volumes. It stores volumes as Relistings does.
-func (a *Archive) Remedy(ctx context.Context, proved []archived.Volume, spent wire.Commit, chosen func(archived.Volume) bool) (r Remedy, _ error) {
-	s, found, err := a.survey(ctx, slices.DeleteFunc(slices.Clone(proved), func(v archived.Volume) bool { return !chosen(v) }), spent, true)
+func (a *Archive) Remedy(ctx context.Context, proved []archived.Volume, spent wire.Commit, past Past, chosen func(archived.Volume) bool) (r Remedy, _ error) {
+	s, found, err := a.survey(ctx, slices.DeleteFunc(slices.Clone(proved), func(v archived.Volume) bool { return !chosen(v) }), spent, true, past)
 	if err != nil {
 		return r, err
 	}

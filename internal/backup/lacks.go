@@ -1,14 +1,18 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
+	"sort"
 
 	"corvale.example/harrowgate/internal/archive/volume"
 	"corvale.example/harrowgate/internal/backup/catalog"
+	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/archived"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -55,7 +59,11 @@ type survey struct {
 	catalog *catalog.Catalog
 	spent   wire.Commit // no number through this one will be read again
 	leftOut []string    // of the listing
+	past    Past        // nil unless the labels before a lack are to be logged
 }
+
+// A Past has each history that a cluster's logs are known to share entries with, and the commit number through which they do.
+type Past map[config.ID]wire.Commit
 
 // maxSurveys bounds how often a store is listed again, because its volumes led to more damage.
 const maxSurveys = 20
@@ -72,13 +80,13 @@ func (a *Archive) newSurvey(ctx context.Context, spent wire.Commit, damaged []st
 	}
 	damaged = slices.Concat(found.Archive, all.Unsound, a.Damaged, damaged)
 	listed, err := listVolumes(ctx, withoutObjects{a.Store, damaged})
-	return &survey{a, listed, all, spent, damaged}, err
+	return &survey{Archive: a, stock: listed, catalog: all, spent: spent, leftOut: damaged}, err
 }
 
 // Lacks returns the spans of some proved volumes that the store lacks. It writes nothing.
 // Entries that only await their volume are no lack, if the group's present log has them: Relistings stores that volume.
 func (a *Archive) Lacks(ctx context.Context, volumes []archived.Volume, spent wire.Commit) (lacks Lacks, _ error) {
-	s, found, err := a.survey(ctx, volumes, spent, false)
+	s, found, err := a.survey(ctx, volumes, spent, false, nil)
 	for i := range found {
 		lacks = append(lacks, slices.DeleteFunc(found[i].lacks, func(l Lack) bool { return s.logHas(&volumes[i], l) })...)
 	}
@@ -86,7 +94,7 @@ func (a *Archive) Lacks(ctx context.Context, volumes []archived.Volume, spent wi
 }
 
 // survey returns the coverage of each volume. If it mends, it first stores a volume of all that the store has of each lack.
-func (a *Archive) survey(ctx context.Context, volumes []archived.Volume, spent wire.Commit, mends bool) (*survey, []coverage, error) {
+func (a *Archive) survey(ctx context.Context, volumes []archived.Volume, spent wire.Commit, mends bool, past Past) (*survey, []coverage, error) {
 	var damaged []string
 	for tries := 0; len(volumes) > 0; tries++ {
 		if tries == maxSurveys {
@@ -96,6 +104,7 @@ func (a *Archive) survey(ctx context.Context, volumes []archived.Volume, spent w
 		if err != nil {
 			return nil, nil, err
 		}
+		s.past = past
 		found, err := s.coverAll(ctx, volumes)
 		known := len(damaged)
 		for i := 0; i < len(found) && err == nil; i++ {
@@ -192,19 +201,26 @@ func (s *survey) candidates(ctx context.Context, v *archived.Volume, op vsr.Op) 
 // endBefore returns the last entry before a lack's end at which the store has a volume's entries again, as a label that ends there.
 func (s *survey) endBefore(ctx context.Context, source volume.Source, v *archived.Volume, lack volume.Span) (best volume.Label, found bool, _ error) {
 	for _, own := range s.volumes {
-		if own.Group != v.Group || own.First >= lack.Last || own.Last < v.First || !s.ofSameLog(own, v) {
+		if own.Group != v.Group || own.First >= lack.Last || own.Last < v.First {
 			continue
-		} else if err := s.follow(ctx, s.Archive, own, nil); err != nil {
+		}
+		shared, err := s.sharedThrough(own, v)
+		if err == nil && shared > v.After {
+			err = s.follow(ctx, s.Archive, own, nil)
+		}
+		if err != nil {
 			return best, false, err
+		} else if shared <= v.After {
+			continue
 		}
 		for _, has := range slices.Backward(own.has.Within(archived.Claim{Group: v.Group, First: v.First}).Before(lack.Last)) {
 			if has.Last <= best.Last {
 				break
 			}
-			l, err := volume.EndingAt(source, own.label, has.Last)
+			l, err := endingBy(source, own.label, has, shared)
 			if err != nil && !volume.IsDamage(err) {
 				return best, false, err
-			} else if err == nil && v.After <= l.Commit && l.Commit <= lack.Commit {
+			} else if err == nil && l.Last > best.Last && v.After <= l.Commit && l.Commit <= lack.Commit {
 				best, found = l, true
 			}
 		}
@@ -212,10 +228,47 @@ func (s *survey) endBefore(ctx context.Context, source volume.Source, v *archive
 	return best, found, nil
 }
 
-// ofSameLog reports whether a store's volume is known to be of a label's log without the hash chain, which a lack breaks.
-func (s *survey) ofSameLog(own *listedVolume, v *archived.Volume) bool {
+// endingBy returns a label that ends at the last of some entries, or at the first that reaches a commit number. It is zero if they begin beyond that.
+// Two histories may differ even in the entries without numbers that follow their last shared one.
+func endingBy(source volume.Source, of volume.Label, entries archived.Claim, commit wire.Commit) (volume.Label, error) {
+	l, err := volume.EndingAt(source, of, entries.Last)
+	if err != nil || l.Commit < commit {
+		return l, err
+	}
+	reaches := entries.First + vsr.Op(sort.Search(int(entries.Last-entries.First), func(i int) bool {
+		at, failure := volume.EndingAt(source, of, entries.First+vsr.Op(i))
+		err = cmp.Or(err, failure)
+		return at.Commit >= commit
+	}))
+	if err == nil {
+		l, err = volume.EndingAt(source, of, reaches)
+	}
+	if err != nil || l.Commit == commit && (reaches > entries.First || reaches == of.First && of.After < commit) {
+		return l, err
+	} else if reaches == entries.First {
+		return volume.Label{}, nil
+	}
+	return volume.EndingAt(source, of, reaches-1)
+}
+
+// sharedThrough returns the commit number through which a store's volume is known to be of a label's log without the hash chain, which a lack breaks.
+func (s *survey) sharedThrough(own *listedVolume, v *archived.Volume) (wire.Commit, error) {
 	head, _ := catalog.ParsePiece(v.Head.Name)
-	return own.Name() == v.Head.Name || archived.SameStore(v.Store, s.Store.String()) && own.Chain == head.Chain || s.isPresent(s.catalog.Chain(own.Chain))
+	chain, isHere := s.catalog.Chain(own.Chain), archived.SameStore(v.Store, s.Store.String())
+	switch {
+	case own.Name() == v.Head.Name || isHere && own.Chain == head.Chain:
+		return math.MaxUint64, nil
+	case !s.isPresent(chain):
+		return 0, nil
+	case s.past == nil:
+		return math.MaxUint64, nil
+	}
+	if shared, known := s.past[chain.History]; known {
+		return shared, nil
+	} else if isHere && s.isPresent(s.catalog.Chain(head.Chain)) {
+		return math.MaxUint64, nil
+	}
+	return 0, fmt.Errorf("the backup in %v is of history %x, which is neither this cluster's nor its parent's, so nothing shows which entries beside a loss are this log's; use another backup", s.Store, chain.History)
 }
 
 // isPresent reports whether a chain, which may be nil, is of its group's present history.
@@ -253,7 +306,7 @@ func (a *Archive) ownVolumes(ctx context.Context, proved []archived.Volume, spen
 	if len(givenUp) == 0 && !slices.ContainsFunc(proved, func(v archived.Volume) bool { return v.Store != a.Store.String() }) {
 		return proved, nil, nil
 	}
-	_, found, err := a.survey(ctx, proved, spent, false)
+	_, found, err := a.survey(ctx, proved, spent, false, nil)
 	for i, c := range found {
 		if slices.ContainsFunc(c.lacks, func(l Lack) bool {
 			return len(archived.Claims{{Group: proved[i].Group, First: l.First, Last: l.Last}}.Without(givenUp...)) > 0

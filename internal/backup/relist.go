@@ -23,7 +23,7 @@ import (
 // Relistings returns what has a group read some proved volumes from this backup, and what the backup lacks.
 // A volume of which it lacks any part stays where it is.
 func (a *Archive) Relistings(ctx context.Context, volumes []archived.Volume, spent wire.Commit) (all []archived.Relisting, lacks Lacks, _ error) {
-	_, found, err := a.survey(ctx, volumes, spent, true)
+	_, found, err := a.survey(ctx, volumes, spent, true, nil)
 	for i, c := range found {
 		relisting, changes := a.relisting(&volumes[i], c)
 		if lacks = append(lacks, c.lacks...); len(c.lacks) == 0 && changes {

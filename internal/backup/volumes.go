@@ -124,7 +124,7 @@ func (c *Copier) reportCopies(lacked archived.Claims, pulse *admin.Pulse) {
 	for _, needs := range pulse.Archives {
 		proved = proved.With(needs.Proved...)
 	}
-	c.report.Copies = proved.Without(lacked...).Bounded()
+	c.report.Copies = proved.Without(lacked...)
 }
 
 // DueCopies returns the task that copies the archived entries which this store lacks. It is like DueBase.

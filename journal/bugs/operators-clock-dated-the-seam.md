@@ -5,4 +5,7 @@
 - **Cause:** The seam had that machine's time. The expiry clock never falls, and the catalog marked every date up to the seam's as lost.
 - **Fix:** The seam has its survivor's date. Its last entry begins a jump of the clock, which moves neither the date nor the expiry clock, so the first primary takes both from the replicas. The catalog's lost time runs to that primary's first entry. See [the decision](../backup-dates.md).
 - **Test:** `TestTheOperatorsClockMovesNeitherTheDateNorTheExpiryClock`, `TestTheClockOfASalvagesMachineEndsNoExpiry` and `TestALostTimeLastsFromTheSurvivorToTheFirstPrimary`. Every second machine's salvage in the simulator now has a fast clock.
-- **Cost:** One more entry, and a second command for each revocation that is later than the survivor. No logged command changes. The bug remains for a log in format 7 or earlier, and for a clock that is over two days fast. One that is over a day fast also makes certificates that are not yet valid.
+- **Second fix:** A log in format 7 or earlier still got a seam with that machine's time, since a primary of 0.7.0 cannot finish a jump. Now `promote` takes the date from the standby's replicas, and one group's salvage from the other groups. Both refuse if this machine is so fast that those nodes would refuse its certificates. Where no running node tells the date, the seam is in format 8. The tests are `TestAFastClockExpiresNoCommandInASalvageOfFormat7` and `TestAGroupsSalvageTakesTheDateFromTheOtherGroups`.
+- **Why no seam in format 7 can do it:** A primary of 0.7.0 adds a whole jump to the wall clock plus the log's lead, so the seam may change the lead only by whole jumps. It skips the numbers from the last entry's date to the present, so that entry must have the date of the salvage. And every entry ends the expiries before its own date.
+- **Still open:** With nobody to ask, a clock that is a day or more fast looks just like a right one with data that is a day old. The certificates are then not yet valid, and beyond two days the seam ends expiries. We worked through two ways to let such a cluster start, and built neither. Certificates that only begin earlier would keep their date of issue, which no `replace` from a right clock then revokes. Dating them and the seam by the data would harm every restore of old data with a right clock: a later revocation of a node's name would shut the new node out, and the first start would skip the numbers of an earlier successor. As it is, the cluster does not start until the operator has seen the error, and nothing is lost if the command is then repeated. `TestASalvageWithAClockThatIsTwoDaysFastMakesValidCertificates` and `TestAClockThatIsThreeDaysFastEndsNoExpiry` are expected to fail.
+- **Cost:** One more entry, and a second command for each revocation that is later than the survivor. No logged command changes. A cluster that this version restores or salvages cannot run on 0.7.0.

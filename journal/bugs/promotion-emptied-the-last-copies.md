@@ -5,5 +5,6 @@
 - **Cause:** A replica that was behind could catch up only from the store, so only one had the seam. All orders to start went out at once, and a replica without the seam emptied its folder whether or not one with it had started. The second operator's run had taken the seam off them all.
 - **Fix:** `promote` carries the rest of the log between the replicas, so a majority has the seam. Those start first, and refuse if they no longer have it. Until a majority has the promoted log, at most a minority gives up its copies. A replica that refused the connection counts as not told, so a rerun can do without it.
 - **Not chosen:** A seam where the majority's log ends drops writes that the standby has. A replica that starts on its shorter log has a log of the new cluster without a seam, which consensus has never had to meet.
-- **What remains,** by reading, and not reproduced: No copy is lost in these cases, but `promote` cannot go on. (1) The only replica with the seam dies for good between taking its order's connection and being copied. (2) Two operators' runs cross so that one starts a group while the other takes the seam off all of another group.
+- **Second fix:** `promote` could not go on if the only replica with the seam died as it started, or if two operators' runs crossed, so that one started a group while the other took the seam off all of another. A group of which most replicas still wait has never served, so the next run gives just that group a new seam. An absent replica may have started on the first. Its certificate is revoked by each order to start, and not by the seam: a replica that starts empty has no seam, and could otherwise form a majority with it. The tests are `TestAPromotionGoesOnWithoutTheOnlyCurrentReplicaIfThatDiesAsItStarts` and `TestAPromotionGoesOnThoughAnotherOperatorHasTakenOneGroupsSeamOff`.
+- **What remains,** by reading: If the current replica dies after an empty one has started beside it in a group of three, the two may have served, and the third is no majority. That is a lost quorum. If two operators' runs each start a different group, each folder refuses the other's, though no copy is lost.
 - **Test:** `TestAPromotionLosesNothingWithTheOneReplicaThatWasAhead`, `TestAPromotionLeavesReplicasThatAreFarBehindTheirCopiesUntilOthersAreSafe`, `TestAPromotionThatAnotherOperatorHasOvertakenStartsNothing`.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -110,7 +111,7 @@ func findRemedy(ctx context.Context, op *cli.Operator, group int, from *backup.A
 	from.Damaged = append(from.Damaged, damagedObjects(client.Status(asking))...)
 	list, spent, err := askVolumes(ctx, op, group)
 	if err == nil {
-		r.Remedy, err = from.Remedy(ctx, list.Proved(), spent, func(v archived.Volume) bool { return isHere(v.Store) || archived.SameStore(v.Store, gone) })
+		r.Remedy, err = from.Remedy(ctx, list.Proved(), spent, pastOf(asking, op), func(v archived.Volume) bool { return isHere(v.Store) || archived.SameStore(v.Store, gone) })
 	}
 	if r.list = list; err != nil || len(r.Lacks) == 0 {
 		return r, err
@@ -128,6 +129,21 @@ func findRemedy(ctx context.Context, op *cli.Operator, group int, from *backup.A
 		err = check.Confirm(ctx, l.First, l.Last, !isHere(list.Proved()[archived.Search(list.Proved(), l.Last)].Store))
 	}
 	return r, err
+}
+
+// pastOf leaves out the parents of groups that do not answer.
+func pastOf(ctx context.Context, op *cli.Operator) backup.Past {
+	past := backup.Past{}
+	overviews, _ := admin.AskGroups(op.Groups, func(c *admin.Client) (admin.Overview, error) { return c.Glance(ctx), nil })
+	for group, o := range overviews {
+		if past[op.Cluster.History(group)] = math.MaxUint64; o.Primary == nil {
+			continue
+		}
+		if h := o.Replicas[*o.Primary].History; h != nil {
+			past[h.ID], past[h.Parent] = math.MaxUint64, wire.Commit(h.Shared)
+		}
+	}
+	return past
 }
 
 // checkLackedBy fails if a backup has, or may have, any entry that is to be given up.

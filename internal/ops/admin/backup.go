@@ -60,7 +60,7 @@ type Backup struct {
 	Missing string `json:"missing,omitempty"`
 	// Uncopied counts the archived entries of which it has no copy yet.
 	Uncopied uint64 `json:"uncopied_entries,omitempty"`
-	// Copies are the archived entries that it has, or a few more. They are sent from format 8 on.
+	// Copies are the archived entries that it has. They are sent from format 8 on.
 	Copies archived.Claims `json:"copies,omitempty"`
 	// GapFrom and GapTo are the newest stretch of time that cannot be restored.
 	GapFrom time.Time `json:"gap_from,omitzero"`

@@ -27,6 +27,8 @@ type Made struct {
 	At      uint64 `json:"at"` // in Unix nanoseconds
 	// Standby says that the folder was made with a StandbyFile. Save sets it.
 	Standby bool `json:"standby,omitempty"`
+	// Rehearsal says that the cluster was made from another, and does not replace that.
+	Rehearsal bool `json:"rehearsal,omitempty"`
 	// Follows, in a moving replica's folder, is when the replica reached the machine that it is to leave, or 0 if it has never moved.
 	Follows uint64 `json:"follows,omitempty"`
 	// Site is that of the host to which a replica is sent.
@@ -56,6 +58,16 @@ func (m Made) Save(dir string) error {
 	_, err := os.Stat(filepath.Join(dir, StandbyFile))
 	m.Standby = err == nil
 	return WriteSummed(filepath.Join(dir, MadeFile), m)
+}
+
+// NoteRehearsal sets Made.Rehearsal in a node's folder.
+func NoteRehearsal(dir string, cluster ID, is bool) error {
+	m, err := ReadMade(dir, cluster)
+	if err != nil || m.Rehearsal == is {
+		return err
+	}
+	m.Cluster, m.Rehearsal = cluster, is
+	return m.Save(dir)
 }
 
 // ReadMade reads MadeFile in a node's folder. It takes another cluster's for none.

@@ -37,6 +37,14 @@ func AddSuccessorGroup(c config.Cluster, old config.GroupMap, l config.Lineup, f
 	return c, c.Save()
 }
 
+// NoteRehearsal says in each replica's folder whether a successor is one.
+func NoteRehearsal(c config.Cluster, is bool) (err error) {
+	for place := range c.Replicas {
+		err = errors.Join(err, config.NoteRehearsal(c.ReplicaDir(place), c.ID, is))
+	}
+	return err
+}
+
 // Endow gives a successor that has issued nothing c's authority and register, as they are now.
 func Endow(c config.Cluster, successor config.Cluster) error {
 	return errors.Join(copyAuthorityFiles(c, successor, config.AuthorityKeyFile, config.AuthorityCertFile, registry.RegisterFile), registry.Of(c).CopySignerFiles(registry.Of(successor)), registry.Of(c).BequeathNotes(registry.Of(successor)))

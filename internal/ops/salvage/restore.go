@@ -73,7 +73,7 @@ func (r Restore) Run(ctx context.Context, until time.Time, replace bool) (config
 		return err
 	}, func(c config.Cluster) error {
 		reserved.narrow(ctx, c.ID, groups)
-		if err := OweHolds(c, groups...); err != nil {
+		if err := errors.Join(OweHolds(c, groups...), folders.NoteRehearsal(c, !replace)); err != nil {
 			return err
 		}
 		from.record(c, reportsOf(groups)...)
@@ -208,11 +208,19 @@ type Promotion struct {
 	successor config.Cluster
 }
 
-// Promote brings a standby's folder up to date with the old cluster's.
-func Promote(ctx context.Context, old, successor config.Cluster, facts []backup.Facts, seen Trace, replace bool) (Promotion, error) {
+// ResumePromotion is for a standby whose folder Promote has brought up to date.
+func ResumePromotion(ctx context.Context, old, successor config.Cluster, facts []backup.Facts, seen Trace, replace bool) (Promotion, error) {
 	from, err := newSource(old, successor, facts, replace)
 	from.seen.Join(seen)
 	from.kin.readBackups(ctx, old, nil)
+	from.trial = !replace
+	return Promotion{from, successor}, err
+}
+
+// Promote brings a standby's folder up to date with the old cluster's.
+func Promote(ctx context.Context, old, successor config.Cluster, facts []backup.Facts, seen Trace, replace bool) (Promotion, error) {
+	p, err := ResumePromotion(ctx, old, successor, facts, seen, replace)
+	from := p.from
 	if err == nil {
 		err = errors.Join(folders.Endow(old, successor), os.RemoveAll(folders.StatementPath(successor))) // of a try that was given up
 	}
@@ -222,8 +230,7 @@ func Promote(ctx context.Context, old, successor config.Cluster, facts []backup.
 	if err == nil {
 		err = from.bequeath(successor)
 	}
-	from.trial = !replace
-	return Promotion{from, successor}, err
+	return p, err
 }
 
 // Inherit adds to the successor's register what another copy of its folder has issued. Promote replaces that register.

@@ -136,7 +136,7 @@ func Run(old config.Cluster, survivor Survivor, dir string, replace bool) (succe
 		return errors.Join(tellOfParent(c, logged.BinaryAddresses()...), from.writeBlocklists(c, &report), from.writeNames(c, 0, &report), report.writeWills(c, 0))
 	}
 	last := func(c config.Cluster) error {
-		if err := OweHolds(c, Restored{Report: report}); err != nil {
+		if err := errors.Join(OweHolds(c, Restored{Report: report}), folders.NoteRehearsal(c, !replace)); err != nil {
 			return err
 		}
 		from.record(c, &report)

@@ -427,6 +427,10 @@ func (m *mirror) settle(ctx context.Context, order startOrder) error {
 		if order.Holds && !holds {
 			return errWithdrawn
 		}
+		m.revoked.Add(order.ShutOut.Revocations())
+		if err := errors.Join(m.revoked.Save(), config.NoteRehearsal(m.config.Dir, m.config.Cluster, order.Rehearsal)); err != nil {
+			return err
+		}
 		m.settled = true
 		if err := m.extracts.drop(func(int) bool { return true }, true); err != nil || holds {
 			return err

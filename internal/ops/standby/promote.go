@@ -47,14 +47,8 @@ func (c *Cluster) Promote(ctx context.Context, parent config.Cluster, replace bo
 		}
 	}
 	if c.mark.Decided == nil {
-		c.hold(ctx)
-		if carried, err := c.carryExtracts(ctx); err != nil && ctx.Err() == nil {
+		if err := c.catchUp(ctx); err != nil {
 			return nil, err
-		} else if carried {
-			c.hold(ctx)
-		}
-		if ctx.Err() != nil {
-			return nil, errors.New("nothing was promoted: the replicas have not finished reading the backup; they go on with that, so run this again")
 		}
 	}
 	switch {
@@ -63,7 +57,10 @@ func (c *Cluster) Promote(ctx context.Context, parent config.Cluster, replace bo
 	case c.mark.Decided.Replaces != replace:
 		err = errors.New("this standby has already been promoted the other way, and that cannot change")
 	default:
-		err = errors.Join(c.noteLacking(c.mark.Decided.Untold), c.checkSeams(), c.checkFormats())
+		if err = errors.Join(c.noteLacking(c.mark.Decided.Untold), c.checkFormats()); err == nil {
+			err = c.regraftLost(ctx, parent)
+		}
+		err = cmp.Or(err, c.checkSeams())
 	}
 	if err != nil {
 		return nil, err
@@ -75,6 +72,20 @@ func (c *Cluster) Promote(ctx context.Context, parent config.Cluster, replace bo
 		groups = append(groups, g.restored())
 	}
 	return groups, nil
+}
+
+// catchUp has the replicas that wait take all that the backup and the extracts have, and hold still.
+func (c *Cluster) catchUp(ctx context.Context) error {
+	c.hold(ctx)
+	if carried, err := c.carryExtracts(ctx); err != nil && ctx.Err() == nil {
+		return err
+	} else if carried {
+		c.hold(ctx)
+	}
+	if ctx.Err() != nil {
+		return errors.New("nothing was promoted: the replicas have not finished reading the backup; they go on with that, so run this again")
+	}
+	return nil
 }
 
 // lags compares this machine's clock with those of the replicas that wait, by their last answers.
@@ -97,9 +108,14 @@ func (c *Cluster) noneStarted() bool {
 			return false
 		}
 		absent = absent || !waiting(n)
-		foreign = foreign || n.Grafted != nil && (n.Grafted.Attempt == "" || n.Grafted.Attempt != c.mark.Attempt)
+		foreign = foreign || c.isForeign(n)
 	}
 	return !absent || !foreign // another copy of the folder may have started an absent node
+}
+
+// isForeign reports whether a replica has a seam that another copy of the folder has ordered.
+func (c *Cluster) isForeign(n *Node) bool {
+	return n.Grafted != nil && (n.Grafted.Attempt == "" || n.Grafted.Attempt != c.mark.Attempt)
 }
 
 // Finish notes that every group has had a primary. No later run may start one without an absent replica, which may by then have been replaced and have voted.
@@ -167,7 +183,7 @@ func (c *Cluster) decide(ctx context.Context, parent config.Cluster, replace boo
 	if err != nil {
 		return err
 	}
-	d, groups := decision{Replaces: replace, Starting: true}, []salvage.Restored{}
+	d := decision{Replaces: replace, Starting: true}
 	if d.ParentEdges, err = folders.ParentEdges(c.folder); err != nil {
 		return err
 	}
@@ -176,7 +192,19 @@ func (c *Cluster) decide(ctx context.Context, parent config.Cluster, replace boo
 		if err != nil {
 			return err
 		}
-		d.Groups, groups = append(d.Groups, graft), append(groups, graft.restored())
+		d.Groups = append(d.Groups, graft)
+	}
+	for _, n := range c.Nodes {
+		d.Untold = append(d.Untold, n.Name)
+	}
+	return c.record(promotion, &d)
+}
+
+// record notes a decision's seams wherever later salvages look, and then saves it.
+func (c *Cluster) record(promotion salvage.Promotion, d *decision) error {
+	var groups []salvage.Restored
+	for _, graft := range d.Groups {
+		groups = append(groups, graft.restored())
 	}
 	if err := salvage.OweHolds(c.folder, groups...); err != nil {
 		return err
@@ -185,10 +213,7 @@ func (c *Cluster) decide(ctx context.Context, parent config.Cluster, replace boo
 	for group := range groups {
 		d.Groups[group].Restored = groups[group]
 	}
-	for _, n := range c.Nodes {
-		d.Untold = append(d.Untold, n.Name)
-	}
-	c.mark.Decided = &d
+	c.mark.Decided = d
 	return c.mark.save(c.folder.Dir)
 }
 

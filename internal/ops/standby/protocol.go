@@ -59,6 +59,9 @@ type startOrder struct {
 	Holds bool
 	// Needed says that the group cannot start without this replica, so its empty folder must count as whole.
 	Needed bool
+	// ShutOut is as in the operator's mark. Rehearsal is for config.Made.
+	ShutOut   config.ShutOut
+	Rehearsal bool
 	// Roster is for an edge, which lacks any group that Grow has added.
 	Roster config.Roster
 	// ParentEdges is for an edge's config.ParentEdgesFile.

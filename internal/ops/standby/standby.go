@@ -54,6 +54,8 @@ type mark struct {
 	Grafted *Graft `json:"grafted,omitempty"`
 	// Attempt is drawn in the cluster's folder before a promotion from that folder changes anything.
 	Attempt string `json:"attempt,omitempty"`
+	// ShutOut, in the cluster's folder, has the replicas that may have started on a seam which their group has given up.
+	ShutOut config.ShutOut `json:"shut_out,omitempty"`
 	// Decided is set in the cluster's folder before any node is started. It is final once any may have been.
 	Decided *decision `json:"decided,omitempty"`
 }

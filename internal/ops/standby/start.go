@@ -74,16 +74,21 @@ func (c *Cluster) startedHolders(group int) int {
 
 func (c *Cluster) isNeeded(n *Node) bool { return slices.Contains(c.mark.Decided.Needed, n.Name) }
 
-// checkSeams fails unless each group has a replica that is started, or can be, with the seam that was decided on.
+// hasSeam reports whether a group has a replica that is started, or can be, with the seam that was decided on.
+func (c *Cluster) hasSeam(group int) bool {
+	d, replicas := c.mark.Decided, c.replicasOf(group)
+	mayHaveCopied := func(n *Node) bool { return n.Promoted && (c.isNeeded(n) || !d.Starting) }
+	return c.startedHolders(group) > 0 || slices.ContainsFunc(replicas, d.Groups[group].isIn) || slices.ContainsFunc(replicas, mayHaveCopied)
+}
+
+// checkSeams fails unless each group has one.
 func (c *Cluster) checkSeams() error {
-	for group, g := range c.mark.Decided.Groups {
-		replicas := c.replicasOf(group)
-		mayHaveCopied := func(n *Node) bool { return n.Promoted && (c.isNeeded(n) || !c.mark.Decided.Starting) }
-		if c.startedHolders(group) > 0 || slices.ContainsFunc(replicas, g.isIn) || slices.ContainsFunc(replicas, mayHaveCopied) {
+	for group := range c.mark.Decided.Groups {
+		if c.hasSeam(group) {
 			continue
 		}
-		if absent := those(replicas, failed); len(absent) > 0 {
-			return fmt.Errorf("no replica that has the promoted log of group %d answers; run this again when one is back (%s: %s)", group, absent[0].Name, absent[0].Error)
+		if absent := those(c.replicasOf(group), failed); len(absent) > 0 {
+			return fmt.Errorf("no replica that has the promoted log of group %d answers; run this again when one is back, or is lost for good (%s: %s)", group, absent[0].Name, absent[0].Error)
 		}
 		return fmt.Errorf("a promotion from another copy of this folder has taken over group %d; go on from that one", group)
 	}
@@ -142,6 +147,7 @@ func (c *Cluster) prepareOrders() error {
 		return err
 	}
 	revoked := folders.RevokedMembers{}
+	revoked.Join(folders.RevokedMembers(c.mark.ShutOut))
 	for _, graft := range d.Groups {
 		revoked.Join(graft.Revoked)
 	}
@@ -151,6 +157,7 @@ func (c *Cluster) prepareOrders() error {
 			return err
 		}
 		n.order = startOrder{Credential: credential.PEM(), Head: d.Groups[credential.Group.Index].SeamHead, Roster: c.folder.Roster(), ParentEdges: d.ParentEdges}
+		n.order.ShutOut, n.order.Rehearsal = c.mark.ShutOut, !d.Replaces
 		if d.Replaces { // or else it is of a try that was given up
 			n.order.OlderVisitor, _ = os.ReadFile(filepath.Join(n.dir, config.OlderVisitorFile)) // few have one
 		}

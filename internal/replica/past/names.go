@@ -42,6 +42,9 @@ type Names struct {
 	Skips   wire.Skips  // of the log. They tell it from one of the same history that was lost when the disks were put back.
 	Doubted bool        // the log has been proved to be an old one, so newer names may be lost
 
+	// Rehearsal says that the history is one's, so no other takes its consumers.
+	Rehearsal bool
+
 	// Unfinished has a Partial list for each later history whose restore was never seen to finish. The rest stays as it was, for that finish.
 	Unfinished []Names
 	// Partial says that List has only the names that its history added to the restored log. So it shows nothing of any lost time.
@@ -68,11 +71,11 @@ func (n Names) IsOf(histories ...config.ID) bool {
 }
 
 // AsHearsay returns what a successor may take from a file that is not known to be of its past. The operator may have put it there, since it is
-// an earlier successor's. So the consumers count, which can only keep records, but not the limits, and it shows nothing of the lost time.
+// an earlier successor's. So the consumers count, unless they are a rehearsal's, but not the limits, and it shows nothing of the lost time.
 func (n Names) AsHearsay() Names {
 	hearsay := Names{Doubted: true}
 	for _, list := range n.Lists() {
-		if list.Partial, list.Facts = true, nil; len(list.List) > 0 {
+		if list.Partial, list.Facts = true, nil; len(list.List) > 0 && !list.Rehearsal {
 			hearsay.Unfinished = append(hearsay.Unfinished, list)
 		}
 	}

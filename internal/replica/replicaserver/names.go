@@ -137,7 +137,7 @@ func (s *server) unsavedNames() (next past.Names, due bool) {
 	if err != nil || !due {
 		return next, false
 	}
-	next.History, next.Through = s.config.History(), status.Number
+	next.History, next.Through, next.Rehearsal = s.config.History(), status.Number, s.config.Made.Rehearsal
 	if !lineage.Unfinished {
 		return next.Trimmed().After(*s.names.saved.Load())
 	}
