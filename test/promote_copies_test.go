@@ -209,3 +209,27 @@ func (c *cluster) takeSeamOff(r *local.Replica) {
 		c.t.Fatal(response.Status)
 	}
 }
+
+func TestAPromotionStartsNoMachineThatHasBeenReplaced(t *testing.T) {
+	for _, when := range listOf("before", "after", "after, by another operator") {
+		t.Run(when, func(t *testing.T) {
+			_, west, _ := startWithStandby(t, local.Options{Replicas: 3, Edges: 1})
+			given, old := west.Replicas[2], filepath.Join(t.TempDir(), "replica-2")
+			west.must(given.Kill(), os.CopyFS(old, os.DirFS(given.Dir)))
+			promote, operator := argv("promote --rehearsal --timeout 50s"), west
+			if when != "before" {
+				west.command(promote)
+			}
+			if strings.Contains(when, "another") {
+				operator = west.copyWithAuthority()
+			}
+			operator.command(argv("replace 2 --timeout 50s"))
+			west.startAlone("replica", old)
+			west.awaitListener(west.Config.Replicas[2].Admin)
+			west.output(promote, "has a revoked certificate")
+			if !standby.Waits(old) {
+				t.Error("the old machine has a new certificate")
+			}
+		})
+	}
+}

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/dial"
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/replica/healing"
@@ -70,16 +69,10 @@ func TestASpareWithAFalseSeatIsFreeAgain(t *testing.T) {
 	c.must(node.Stop())
 	spare := c.giveSeat(node, c.Replicas[0])
 	c.must(node.Start())
-	c.awaitHealing(0, "the primary has heard of the seat", func(s *healing.Status) bool {
-		return len(s.Spares) == 1 && s.Spares[0].State == healing.Held
+	c.awaitHealing(0, "it is free again", func(s *healing.Status) bool {
+		_, err := os.Stat(spare.SeatDir())
+		return err != nil && len(s.Spares) == 1 && s.Spares[0].State == healing.Free
 	})
-	shown := errors.New("it stays taken")
-	for end := time.Now().Add(6 * healing.DefaultPeriod); shown != nil && time.Now().Before(end); time.Sleep(healing.DefaultPeriod) {
-		if _, err := os.Stat(spare.SeatDir()); err != nil {
-			shown = nil
-		}
-	}
-	knownbug.Expect(t, shown)
 }
 
 // giveSeat puts in a stopped spare's folder the seat that a replica would offer for the last of its group.

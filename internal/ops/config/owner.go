@@ -42,6 +42,9 @@ type Made struct {
 	Moves   []Residence `json:"moves,omitempty"`
 }
 
+// IsReplacement reports whether "replace" has made the folder.
+func (m Made) IsReplacement() bool { return m.History != ID{} }
+
 // ShutOut has the time of the revocation of some replicas' and spares' names.
 type ShutOut map[string]uint64
 

@@ -51,7 +51,8 @@ type Cluster struct {
 	// Warn is told what the new cluster will lack, before Promote changes anything.
 	Warn func(error)
 
-	afresh bool // as noneStarted found at the start of Promote
+	afresh  bool     // as noneStarted found at the start of Promote
+	revoked sync.Map // of uint64, by a node's name: see readRevocations
 }
 
 // A Node is one of them, with its last answer.
@@ -95,7 +96,7 @@ func Open(folder config.Cluster) (c *Cluster, err error) {
 	add := func(name, dir, address string, role pki.Role) {
 		n := &Node{Name: name, dir: dir, isReplica: role == pki.RoleReplica}
 		for _, credential := range credentials {
-			n.remotes = append(n.remotes, remote{address, dial.HTTPClient(credential.ClientTLS(role), connectTimeout, 0)})
+			n.remotes = append(n.remotes, remote{address, dial.HTTPClient(c.refusingRevoked(credential.ClientTLS(role)), connectTimeout, 0)})
 		}
 		c.Nodes = append(c.Nodes, n)
 	}
@@ -105,7 +106,7 @@ func Open(folder config.Cluster) (c *Cluster, err error) {
 	for place, e := range folder.Edges {
 		add(folder.EdgeName(place), folder.EdgeDir(place), e.HTTPS, pki.RoleEdge)
 	}
-	return c, nil
+	return c, c.readRevocations()
 }
 
 // From returns the URL of the backup that it follows.

@@ -36,6 +36,7 @@ type decision struct {
 // Promote has every node that answers start as an ordinary one. It may be repeated, for
 // the others or after a crash. It needs most of each group's replicas, and the data of one.
 func (c *Cluster) Promote(ctx context.Context, parent config.Cluster, replace bool) (groups []salvage.Restored, err error) {
+	c.askRevocations(ctx)
 	c.Inspect(ctx)
 	if err := cmp.Or(c.checkReleases(), c.lags().Check()); err != nil {
 		return nil, err

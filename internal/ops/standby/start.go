@@ -146,11 +146,7 @@ func (c *Cluster) prepareOrders() error {
 	if err != nil {
 		return err
 	}
-	revoked := folders.RevokedMembers{}
-	revoked.Join(folders.RevokedMembers(c.mark.ShutOut))
-	for _, graft := range d.Groups {
-		revoked.Join(graft.Revoked)
-	}
+	revoked := c.inherited()
 	for _, n := range those(c.Nodes, waiting) {
 		credential, err := folders.RenewAfter(c.folder, authority, n.Name, revoked[n.Name])
 		if err != nil {

@@ -29,6 +29,8 @@ const mostRestarts = 3
 type Log interface {
 	Directory() directory.Directory
 	View() View
+	// AskIfLeading returns a function that reports whether the replica is known to have been the primary since this call.
+	AskIfLeading() (confirmed func() bool)
 	// Commit logs a decision in one entry. It calls done once, perhaps at once. From then on the decision
 	// is applied, or will never be, or View says that the replica does not lead until it knows which.
 	Commit(d Decision, done func(error))
@@ -83,6 +85,10 @@ type contact struct {
 	gainedAt time.Duration
 	restarts int  // in its seat, by the falls of Answer.Gains
 	stuck    bool // it has lost a seat by gaining nothing, so any other goes first
+
+	// unlogged is a seat that it holds and the log lacks. led reports whether this replica has led since it heard of that.
+	unlogged Key
+	led      func() bool
 }
 
 // freshness follows a replica's silences, and its revocations, each of which means that a new machine is coming.
@@ -262,7 +268,7 @@ func (h *Healer) objection(v *View, seat Seat) string {
 	return cmp.Or(forbidden, h.config.misplaces(v, &h.facts, seat.Index, spare.Host))
 }
 
-// isOver reports whether a seat of this group, which a spare holds, can never take over. The applied log proves that even to a deposed primary.
+// isOver reports whether a seat of this group, which a spare holds, can never take over. Even a deposed primary is right about that.
 func (h *Healer) isOver(spare string, held Key) bool {
 	if held.Group != h.config.Group {
 		return false
@@ -273,8 +279,11 @@ func (h *Healer) isOver(spare string, held Key) bool {
 	if held.Lineup != h.config.Lineup {
 		return held.Lineup < h.config.Lineup
 	}
-	return h.Seat(held.Replica).Since >= held.Since && !h.facts.Wants(spare, held)
+	return (h.Seat(held.Replica).Since >= held.Since || h.contacts[spare].isFalse(held)) && !h.facts.Wants(spare, held)
 }
+
+// isFalse reports whether a seat that the log lacks was offered by no primary, but by a stolen spare. A later primary that offered it would have ended this one's lead.
+func (c *contact) isFalse(held Key) bool { return c.led != nil && c.unlogged == held && c.led() }
 
 // review says of each replica that is away or idle why it waits, and begins a rebuild if one is due. It returns the spares that the group claims.
 // Those that run go first: until they are fenced, no spare could take over from another replica.
@@ -454,6 +463,9 @@ func (h *Healer) Hear(now time.Duration, spare string, a Answer, failure error) 
 		c.gainedAt = now
 	}
 	c.answer, c.heardAt, c.gains = &a, now, a.Gains
+	if held := a.Holds; held != nil && *held == h.Key(held.Replica, held.Since) && h.Seat(held.Replica).Since < held.Since && !c.isFalse(*held) {
+		c.unlogged, c.led = *held, h.log.AskIfLeading()
+	}
 	if max(a.Newest, wire.OldestFormat) < h.format {
 		a.Unfit = fmt.Sprintf("its release cannot read the log's format %d, so upgrade it", h.format)
 	}

@@ -44,6 +44,9 @@ func (l NodeLog) View() View {
 	return v
 }
 
+// AskIfLeading implements Log.
+func (l NodeLog) AskIfLeading() func() bool { return l.Node.AskIfLeading() }
+
 // Commit implements Log. The audit trail has the primary's name in an operator's place.
 func (l NodeLog) Commit(d Decision, done func(error)) {
 	var revoked []wire.Revocation

@@ -14,6 +14,8 @@ var unitBugs = map[bug][]string{
 		"lab/sim", "TestAResizeEndsThoughOnlyThePrimary"),
 	{"fork: a replica that keeps its distance is never ready", "internal/replica/moving/lag.go", ">= mostLag+l.extra:", ">= mostLag:"}: unitTest(
 		"lab/sim", "TestAResizeEndsThoughItsNewReplicas"),
+	{"healing: a deposed primary releases a seat that it lacks", healer, " && c.unlogged == held && c.led()", " && c.unlogged == held"}: unitTest(
+		"replica/healing", "TestOnlyAPrimaryThatStillLeads"),
 	{"history: a seam has the operator's date", "internal/ops/salvage/gap.go", "if !wire.Format(head.Format).Has(rule.SeamBeginsJump) {", "if true {"}: unitTest(
 		"lab/sim", "TestTheClockOfASalvagesMachine"),
 	{"history: a successor's clock is ahead by its survivor's age", keeperFile, " - wire.BegunJump(log.Skipped)", ""}: unitTest(
