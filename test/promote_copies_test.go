@@ -221,12 +221,14 @@ func TestAPromotionStartsNoMachineThatHasBeenReplaced(t *testing.T) {
 				west.command(promote)
 			}
 			if strings.Contains(when, "another") {
-				operator = west.copyWithAuthority()
+				operator = west.copyFolder("cluster.toml", "admin.pem", "standby.*", "authority/*")
 			}
 			operator.command(argv("replace 2 --timeout 50s"))
 			west.startAlone("replica", old)
-			west.awaitListener(west.Config.Replicas[2].Admin)
-			west.output(promote, "has a revoked certificate")
+			west.eventually("it listens", func() error { return accepts(west.Config.Replicas[2].Admin) })
+			args := west.folderArgs(promote...)
+			said, err := exec.CommandContext(west.ctx(), args[0], args[1:]...).CombinedOutput()
+			west.must(err, mentions(string(said), listOf("has a revoked certificate")))
 			if !standby.Waits(old) {
 				t.Error("the old machine has a new certificate")
 			}
