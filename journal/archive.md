@@ -55,7 +55,7 @@ The price: a replica's disk and read access to the store open the archive. Older
 
 **Damage takes two witnesses, both current.** One replica's word may rest on one bad read, or on a floor that has since risen. A gateway is never told, since it has nobody to tell: it waits.
 
-**A hold is deleted by hand.** The old cluster's backup cannot know whether a successor was a rehearsal, and the successor may have no right to write there.
+**A hold is deleted by hand.** The old cluster's backup cannot know whether a successor was a rehearsal, and the successor may have no right to write there. We considered having the successor's backup process delete it, once no group lists that store. That would gain little: after a real failover no backup prunes the old store, and a rehearsal is stopped before it has read everything. It could also delete a hold that `archive switch` has just stored, before that command has logged its volumes. It was not built.
 
 **A salvage across a hole is refused while the archive has records.** It gets past a hole by copying all unread records below it into the log, and those may be terabytes.
 

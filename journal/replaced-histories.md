@@ -44,4 +44,5 @@ A first version of the simulator's story had one edge, and missed the planted bu
 
 - Three old disks serve until a node with proof reaches them. Only a witness outside the replicas would end that.
 - A replica that restarts knows only the commit point in its last entry. If that entry is the only one lost, it has no proof, and saves the entry as given up.
+- An old replica that trusts only a retired authority cannot check a statement under the new one, whose certificate looks like any stranger's. The old key is deleted, so nobody can sign for it. One that runs 0.7.0 knows only the statement that replaces a whole cluster, which would stop the other groups too. Nobody who is upgraded, or has renewed, uses either. `TestAReplicaOfARetiredAuthorityLearnsThatItsGroupWasSalvaged` is expected to fail.
 - An old edge that reaches old replicas, and no node with the statement, acknowledges writes. Only a lease would end that.

@@ -30,3 +30,5 @@ A free spare has no log. Each primary's call brings it the revocations of nodes.
 ## What is left
 
 A replica that was down during a revocation believes the revoked machine until it reaches a peer that knows. A replica cannot wait for a majority as an edge does: in a group of three, it and the revoked machine are one.
+
+No rule can end that. Take two runs in which that replica returns and reaches only one peer. In the first, that peer was revoked meanwhile. In the second it was not, and the third replica has failed, so the two must serve. The returning replica has the same files and gets the same messages in both. An edge could bring it the revocation, but then a stolen edge could revoke replicas. The same two runs exist for an edge that missed a resize, with the old replicas in the peer's place. `TestAReplicaThatMissedARevocationDoesNotBelieveTheRevokedMachine` is expected to fail.

@@ -30,3 +30,5 @@ A mover keeps earlier data as a head start. Once a source serves, it drops the e
 ## What is left
 
 A folder that 0.7.0 made has no date. Another cluster's `revoked.bin` or `retired.json` of 0.7.0 in such a folder is believed, as is one whose time of change a copy has reset. Nothing tells it from the node's own.
+
+The log cannot decide either. The purpose of `revoked.bin` is to keep a revocation that the log has lost, as when disks are put back. A node whose own file has such a revocation, and one with another cluster's file, have the same bytes and hear the same from their peers. Dropping the revocation in the first case admits a stolen credential, and keeping it in the second refuses a name until it is issued again. So it is kept.

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/salvaged"
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -70,4 +71,11 @@ func TestOnlyACertifiedReplicaOfTheClusterCanReplaceAHistory(t *testing.T) {
 			t.Errorf("the word of %s counts", who)
 		}
 	}
+}
+
+// The replica was down throughout a rotation, so the statement looks to it like any stranger's.
+func TestAReplicaOfARetiredAuthorityLearnsThatItsGroupWasSalvaged(t *testing.T) {
+	old, first := must(pki.NewAuthority(false)), config.ID{1}
+	book, present := salvaged.New(replicaOf(old, first)), must(old.Rotate()).At(pki.Rotation{})
+	knownbug.Expect(t, book.Add(must(replicaOf(present, config.NextHistory(first)).StateHistory())))
 }
