@@ -47,6 +47,7 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 	data := cmd.Flags().String("data", "", "that replica's data `folder` (default the one under --dir)")
 	out := cmd.Flags().String("out", "", "the new cluster's `folder`")
 	replace := cmd.Flags().Bool("replace-parent", false, "state that the new cluster replaces the old, which then stops if it comes back")
+	noSplit := cmd.Flags().Bool("without-split", false, "go on although no other group runs to say whether a split of this one has happened")
 	budget := placement.AddBudgetFlag(cmd, "the new replicas' disk budget (default the largest that the old ones are known to have had)")
 	olderAuthority, revoked := addOlderAuthorityFlag(cmd), addRevocationsFlags(cmd)
 	return cli.OnCluster(cli.Alone(cmd), func(ctx context.Context, op *cli.Operator, args []string) error {
@@ -77,7 +78,7 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 			return fmt.Errorf("an earlier salvage was interrupted after it had set this replica's data aside; to do it again give --data %s, or if the group has run since, --data %s",
 				cli.ShellWords(original), cli.ShellWords(op.Cluster.DataDir(op.Place(index))))
 		}
-		survivor := salvage.Survivor{Place: op.Place(index), Data: cmp.Or(*data, op.Cluster.DataDir(op.Place(index))), Seen: status.HighestNumber(), Revoked: *revoked}
+		survivor := salvage.Survivor{Place: op.Place(index), Data: cmp.Or(*data, op.Cluster.DataDir(op.Place(index))), Seen: status.HighestNumber(), Revoked: *revoked, NoSplit: *noSplit}
 		if err := survivor.CheckAuthority(op.Cluster); err != nil && !*olderAuthority {
 			return err
 		}

@@ -107,6 +107,8 @@ type Survivor struct {
 	Leave     func(Trace)     // as in Restore
 	Revoked   Replacement     // likewise
 	Lags      Lags            // of the other groups' primaries
+	// NoSplit is the operator's word that the split which the folder plans for the group has not happened.
+	NoSplit bool
 }
 
 // Run makes a successor of old in dir, from a survivor, which it only reads. The same replica of the successor gets the log.
@@ -279,6 +281,10 @@ func (s source) stateReplacement(successor config.Cluster) error {
 	return folders.IssueOlderVisitors(successor, authority)
 }
 
+// A group that took the gateways of a finished split back would share them with that split's child.
+var errSplitUnknown = errors.New("nothing was salvaged, since a split of this group was under way, and no other group runs to say whether it has happened. " +
+	"Start the split's new replicas, the other groups and the edges, and run this again. If it has not happened, or its new replicas are lost too, give --without-split")
+
 // RunGroup is Run for one of several groups, which gets a new history and new folders within the cluster's own.
 // The other groups go on as they are, and have these names if any could say. If those are current, no others are wanted.
 func RunGroup(c *config.Cluster, survivor Survivor, names []broker.Name, current bool) (report Report, err error) {
@@ -303,6 +309,9 @@ func RunGroup(c *config.Cluster, survivor Survivor, names []broker.Name, current
 	fill := func(next config.Cluster) (err error) {
 		if report, err = from.fill(next, *c, withNames); err != nil {
 			return err
+		}
+		if planned := c.Splitting; planned != nil && planned.Parent == group.Index && len(survivor.Lags) == 0 && !survivor.NoSplit {
+			return errSplitUnknown
 		}
 		report.Unserved = unserved(c.Map(), group.Index, from.kin.salvagesOf(group.Index), report.Last)
 		if err := registry.Of(*c).RecordSalvage(registry.Salvage{Group: group.Index, First: report.Began, Shared: report.Through}); err != nil {
