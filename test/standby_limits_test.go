@@ -12,7 +12,6 @@ import (
 	"corvale.example/harrowgate/internal/lab/local"
 )
 
-
 func TestAHoldEndsOnceItsClusterHasReadTheArchivedRecords(t *testing.T) {
 	a := startArchiving(t, t.TempDir)
 	a.outgrowDisks()

@@ -254,21 +254,22 @@ func endingBy(source volume.Source, of volume.Label, entries archived.Claim, com
 // sharedThrough returns the commit number through which a store's volume is known to be of a label's log without the hash chain, which a lack breaks.
 func (s *survey) sharedThrough(own *listedVolume, v *archived.Volume) (wire.Commit, error) {
 	head, _ := catalog.ParsePiece(v.Head.Name)
-	chain, isHere := s.catalog.Chain(own.Chain), archived.SameStore(v.Store, s.Store.String())
-	switch {
-	case own.Name() == v.Head.Name || isHere && own.Chain == head.Chain:
-		return math.MaxUint64, nil
-	case !s.isPresent(chain):
-		return 0, nil
-	case s.past == nil:
+	isHere := archived.SameStore(v.Store, s.Store.String())
+	if own.Name() == v.Head.Name || isHere && own.Chain == head.Chain {
 		return math.MaxUint64, nil
 	}
-	if shared, known := s.past[chain.History]; known {
+	history, known := s.catalog.HistoryOf(own.Chain) // a chain's volumes may outlast it
+	if shared, isPast := s.past[history]; known && isPast {
 		return shared, nil
-	} else if isHere && s.isPresent(s.catalog.Chain(head.Chain)) {
+	}
+	newest := s.catalog.Newest(own.Group)
+	switch written, _ := s.catalog.HistoryOf(head.Chain); {
+	case !known || newest == nil || history != newest.History:
+		return 0, nil
+	case s.past == nil || isHere && written == history:
 		return math.MaxUint64, nil
 	}
-	return 0, fmt.Errorf("the backup in %v is of history %x, which is neither this cluster's nor its parent's, so nothing shows which entries beside a loss are this log's; use another backup", s.Store, chain.History)
+	return 0, fmt.Errorf("the backup in %v is of history %x, which is neither this cluster's nor its parent's, so nothing shows which entries beside a loss are this log's; use another backup", s.Store, history)
 }
 
 // isPresent reports whether a chain, which may be nil, is of its group's present history.
