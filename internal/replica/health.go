@@ -10,7 +10,7 @@ import (
 // judgeHealth tells the monitor what only the node knows, and has it form its verdict.
 func (n *Node) judgeHealth() {
 	n.health.Tick(n.host.Now(), n.vsr, health.Local{
-		Linked: n.edges.linked(), Edges: n.edges.reaching(n.host.Now()), Full: n.budget.Full(), Cramped: n.budget.Cramped(), Waiting: n.waiting(), EdgesHindered: n.edges.hindered(n.host.Now()),
+		Linked: n.edges.linked(), Edges: n.edges.reaching(n.host.Now()), Lossy: n.edges.lossy(), Full: n.budget.Full(), Cramped: n.budget.Cramped(), Waiting: n.waiting(), EdgesHindered: n.edges.hindered(n.host.Now()),
 		Readers: n.reads.Stats().FarPasses, Crowded: n.budget.Full() && !n.budget.report.Beyond,
 		Disk: health.Disk{Overdraft: n.budget.Space(0).Overdraft, Leeway: n.budget.Leeway(0), Budget: n.budget.Budget},
 	})

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -25,6 +26,11 @@ type pathTests struct {
 func (s *edges) takePathTest(now time.Duration, from *Edge, m *wire.PathTest) {
 	from.path = pathTests{last: *m, lastAt: now, begun: true}
 	s.reportPath(now, from, wire.PathReport{Answers: true, Padded: m.Padded})
+}
+
+// lossy reports whether some edge says that its path to this replica loses packets.
+func (s *edges) lossy() bool {
+	return slices.ContainsFunc(s.list, func(e *Edge) bool { return e.path.last.Lossy })
 }
 
 func (s *edges) reportPathIfDue(now time.Duration, to *Edge) {

@@ -26,6 +26,7 @@ const (
 // A path is what the tests have shown of the way to one replica. It outlives links.
 type path struct {
 	link pathLink
+	loss loss
 
 	failed    bool
 	failedAt  time.Duration

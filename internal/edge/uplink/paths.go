@@ -62,7 +62,7 @@ func (u *Uplink) AppendPathTest(now time.Duration, frames []byte, replica int) [
 	if p.link.awaiting {
 		return frames
 	}
-	m := wire.PathTest{Sound: u.isSound(now), Rate: u.paths.work.read(now)}
+	m := wire.PathTest{Sound: u.isSound(now), Lossy: p.loss.lossy, Rate: u.paths.work.read(now)}
 	m.Padded = p.send(now)
 	return m.Append(frames)
 }
@@ -111,15 +111,15 @@ func (u *Uplink) Tick(now time.Duration) {
 		if paused > promptSlack { // the edge itself has not run, so answers may lie unread
 			p.link.sentAt = min(p.link.sentAt+paused, now)
 		}
-		if !p.late(now) {
-			continue
-		}
 		rate, underWay := leastRate, 0
-		if i == s.primary && s.rival.soundSince(now) {
-			rate = max(rate, s.rival.rate)
-		}
 		if i == s.primary && len(u.batches.numbered) > 0 {
 			underWay = len(u.batches.numbered[0].frame)
+		}
+		if s.noteLoss(now, p, underWay); !p.late(now) {
+			continue
+		}
+		if i == s.primary && s.rival.soundSince(now) {
+			rate = max(rate, s.rival.rate)
 		}
 		if !p.keepsUp(now, rate, underWay) {
 			p.fail(now)

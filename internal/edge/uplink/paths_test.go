@@ -1,9 +1,11 @@
 package uplink
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -91,6 +93,18 @@ func TestAFullLinkIsNoFaultUnlessASoundEdgeCompletesMore(t *testing.T) {
 	}
 	c.rival.Rate = 1 << 21
 	c.expect(3*time.Second, Slower)
+}
+
+// Its losses hold it to 128 KiB/s, and its queue to 2 s. The sound edges are idle, and could carry far more.
+func TestTheBusiestEdgeSendsClientsAwayFromALossyPath(t *testing.T) {
+	c := newCourse(t)
+	c.delay, c.rate = 2*time.Second, 2*leastRate
+	for end := c.now + time.Minute; c.now < end; c.step() {
+		if c.HasBetterRival() {
+			knownbug.Expect(t, nil)
+		}
+	}
+	knownbug.Expect(t, errors.New("it has kept its clients for a minute"))
 }
 
 func TestEachRelapseLengthensAPathsProbation(t *testing.T) {

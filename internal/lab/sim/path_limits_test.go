@@ -59,7 +59,28 @@ func TestTheOnlyReplicaThatAllEdgesReachStillGivesWayWhenItIsStarved(t *testing.
 
 func TestAPrimaryThatLosesATenthOfTheEdgesPacketsGivesWay(t *testing.T) {
 	t.Parallel()
-	knownbug.Allow(t, keepsLeading(t, 3, 3, pathFault{loss: 0.1, out: true}))
+	for _, f := range []pathFault{{loss: 0.1, out: true}, {loss: 0.1, in: true}} {
+		if err := keepsLeading(t, 3, 3, f); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+// A primary's paths carry more packets than a backup's, and so lose more.
+func TestLightLossOnEveryPathChangesFewPrimaries(t *testing.T) {
+	t.Parallel()
+	script(t, threeEdgePlan(1), func(w *World, _ []*machine) {
+		w.air.calm = true
+		w.longestWait(4 * time.Second)
+		for _, e := range w.edges {
+			e.pathFault = &pathFault{loss: 0.03, out: true}
+		}
+		w.longestWait(45 * time.Second)
+		w.expect(w.gaveWay() <= 2, "at most two primaries gave way")
+		for _, e := range w.edges {
+			e.pathFault = nil
+		}
+	})
 }
 
 // An edge that is outdone disconnects its MQTT subscribers.

@@ -23,19 +23,20 @@ type PathTest struct {
 	// Sound says that the edge's path to the primary is prompt, and Rate how many bytes of batches it completes in a second.
 	Sound  bool
 	Rate   uint32
+	Lossy  bool // this path loses packets, and most of the edge's others do not
 	Padded bool // the answer is too
 }
 
 // Append appends the frame.
 func (m *PathTest) Append(b []byte) []byte {
-	return appendPathFrame(b, TypePathTest, Flag(m.Sound, 1), m.Rate, m.Padded)
+	return appendPathFrame(b, TypePathTest, Flag(m.Sound, 1)|Flag(m.Lossy, 2), m.Rate, m.Padded)
 }
 
 // Decode reads a body.
 func (m *PathTest) Decode(body []byte) (err error) {
 	var flags byte
 	flags, m.Rate, m.Padded, err = decodePathFrame(body)
-	m.Sound = flags&1 != 0
+	m.Sound, m.Lossy = flags&1 != 0, flags&2 != 0
 	return err
 }
 

@@ -25,6 +25,7 @@ import (
 type Local struct {
 	Linked  bool // an edge reaches it
 	Edges   int  // how many do
+	Lossy   bool // the path from one of them loses packets
 	Full    bool // its disk is nearly full
 	Cramped bool // for want of room on its own file system, which a peer may have
 	Crowded bool // it is full, and releasing log would end that
@@ -84,7 +85,8 @@ type replica struct {
 	showing  showing
 
 	reachedByAllAt time.Duration // when no other replica last had more edges
-	missesEdges    bool          // that was long ago
+	losslessAt     time.Duration // when no edge last called its path lossy
+	missesEdges    bool          // either was long ago
 }
 
 // longestTick bounds what one tick counts for, so that a freeze is little evidence of anything.
@@ -143,7 +145,7 @@ func (m *Monitor) observe(r *vsr.Replica, local Local) {
 	m.busy.add(applying, m.elapsed, quickly)
 	m.longBusy.add(applying, m.elapsed, busyMemory)
 	m.own = report{
-		linked: local.Linked, edges: min(local.Edges, mostEdges), full: local.Full, crowded: local.Crowded, disk: local.Disk, starved: m.starved(before.Rest), keepsUp: m.InStep(m.self) && r.Sight(m.self).Head >= m.outlook.Commit,
+		linked: local.Linked, edges: min(local.Edges, mostEdges), lossy: local.Lossy, full: local.Full, crowded: local.Crowded, disk: local.Disk, starved: m.starved(before.Rest), keepsUp: m.InStep(m.self) && r.Sight(m.self).Head >= m.outlook.Commit,
 		readers: local.Readers, succession: m.succession(), firstLaggard: m.firstLaggard(), linkQueue: m.linkQueue(), busy: float64(max(m.busy, m.longBusy)),
 	}
 	m.logRate.add(float64(m.outlook.AppliedBytes-before.AppliedBytes)/m.elapsed.Seconds(), m.elapsed, slowly)
@@ -178,6 +180,7 @@ type report struct {
 	keepsUp               bool // it is in step by its own verdict, and holds all that it knows to be committed
 	readers               int
 	edges                 int  // that reach it
+	lossy                 bool // the path from one of them loses packets
 	outnumbered           bool // those are under half as many as at some other replica; it is not sent
 	disk                  Disk
 	linkQueue             time.Duration // see link.go
@@ -213,8 +216,11 @@ func (r *report) reach() int {
 // missedEdgeFor is longer than an edge takes to restart, or to link to a replica again.
 const missedEdgeFor = 10 * time.Second
 
+// lossyFor lets the edges find the paths to other replicas lossy too.
+const lossyFor = 2 * time.Second
+
 // compareReach finds the replicas that most edges cannot reach, such as those whose site has only its own edges left,
-// and those that some edge has long failed to. Gateways may know none of the other edges, or overload them.
+// and those that some edge has long failed to, or reaches only with losses. Gateways may know none of the other edges, or overload them.
 func (m *Monitor) compareReach() {
 	most := 0
 	for i := range m.replicas {
@@ -227,7 +233,11 @@ func (m *Monitor) compareReach() {
 		if p.edges >= most {
 			p.reachedByAllAt = m.now
 		}
+		if !p.lossy {
+			p.losslessAt = m.now
+		}
 		p.outnumbered, p.missesEdges = p.edges > 0 && 2*p.edges < most, m.now-p.reachedByAllAt > missedEdgeFor
+		p.missesEdges = p.missesEdges || m.now-p.losslessAt > lossyFor+m.forbearance
 	}
 	m.own.outnumbered = m.replicas[m.self].outnumbered
 }
@@ -240,7 +250,10 @@ func (m *Monitor) Note() vsr.Note {
 		packed |= 1 << 7
 	}
 	if r.crowded {
-		packed |= 1 << 6 // bit 5 is unused
+		packed |= 1 << 6
+	}
+	if r.lossy {
+		packed |= 1 << 5
 	}
 	return vsr.Note{
 		Flags:   [...]bool{r.full, r.linked, r.starved},
@@ -266,7 +279,7 @@ func readNote(n vsr.Note) report {
 		full: n.Flags[0], linked: n.Flags[1], starved: n.Flags[2],
 		readers: int(n.Numbers[0]), rate: float64(n.Numbers[1]), wait: time.Duration(n.Numbers[2]),
 		succession: n.Numbers[3] >> 8, firstLaggard: int(n.Numbers[3]&15) - 1, keepsUp: n.Numbers[3]&(1<<7) != 0,
-		crowded: n.Numbers[3]&(1<<6) != 0, disk: unpackDisk(n.Numbers[3]),
+		crowded: n.Numbers[3]&(1<<6) != 0, lossy: n.Numbers[3]&(1<<5) != 0, disk: unpackDisk(n.Numbers[3]),
 		edges: int(n.Numbers[3] >> edgesShift & mostEdges), linkQueue: n.LinkQueue, busy: n.Applying.Seconds(),
 	}
 }

@@ -12,6 +12,7 @@ var pathBugs = []bug{
 	{"paths: a replica tells of no sound edge", "internal/replica/pathreports.go", "if e != to && e.path.last.Sound &&", "if false &&"},
 	{"paths: a primary stays while one edge reaches it", "internal/replica/health/health.go", "2*p.edges < most", "false"},
 	{"paths: a primary gives way for one edge of three", "internal/replica/health/health.go", "2*p.edges < most", "p.edges < most"},
+	{"paths: a primary stays though its paths are lossy", "internal/replica/pathreports.go", "return e.path.last.Lossy", "return false"},
 	{"paths: a gateway that waits is not dismissed", edgeDismissal, "conn.credential.pending > 0:", "conn.credential.pending < 0:"},
 }
 
