@@ -11,7 +11,7 @@ import (
 )
 
 // The cluster's date is two hours ago, so this machine's clock is past the end of the edge's certificate.
-func TestOnlyTheAuthorityOrThreeReplicasConvinceAGatewayThatItsClockIsAhead(t *testing.T) {
+func TestOnlyTheAuthorityOrMostReplicasConvinceAGatewayThatItsClockIsAhead(t *testing.T) {
 	authority, err := pki.NewAuthority(false)
 	check(t, err)
 	forger, err := pki.NewAuthority(false)
@@ -30,6 +30,12 @@ func TestOnlyTheAuthorityOrThreeReplicasConvinceAGatewayThatItsClockIsAhead(t *t
 	const day = 24 * time.Hour
 	two := []*pki.Credential{issue(authority, day, pki.Identity{Name: "replica-0"}), issue(authority, day, pki.Identity{Name: "replica-1"})}
 	three := []*pki.Credential{two[0], two[1], issue(authority, day, pki.Identity{Name: "replica-2"})}
+	among := func(sizes ...int) (replicas []*pki.Credential) {
+		for i, size := range sizes {
+			replicas = append(replicas, issue(authority, day, pki.Identity{Name: pki.ReplicaName(i), Among: size}))
+		}
+		return replicas
+	}
 	for name, c := range map[string]struct {
 		by        *pki.Authority
 		date      time.Time
@@ -45,6 +51,10 @@ func TestOnlyTheAuthorityOrThreeReplicasConvinceAGatewayThatItsClockIsAhead(t *t
 		"replicas agree with it":   {nil, time.Now(), false, false, three},
 		"their earlier answer":     {nil, date, true, false, three},
 		"two replicas":             {nil, date, false, false, two},
+		"two of three":             {nil, date, false, true, among(3, 3)},
+		"one of three":             {nil, date, false, false, among(3)},
+		"two of five":              {nil, date, false, false, among(5, 5)},
+		"two that disagree":        {nil, date, false, false, among(5, 3)},
 		"one of them twice":        {nil, date, false, false, append(two, two[0])},
 		"two and the edge":         {nil, date, false, false, append(two, edge)},
 		"two and a forged one":     {nil, date, false, false, append(two, issue(forger, day, pki.Identity{Name: "replica-2"}))},

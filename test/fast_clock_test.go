@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/mqttclient"
 	"corvale.example/harrowgate/internal/ops/config"
@@ -167,14 +166,13 @@ func TestReplicasStateTheDateWhileNoSignerRuns(t *testing.T) {
 	c.eventually("three replicas state the date", c.askWitnessedDate)
 }
 
-// See journal/bugs/fast-gateway-refuses-the-edge.md.
 func TestAFastGatewayLearnsTheDateWhileNoSignerAndOnlyTwoReplicasRun(t *testing.T) {
 	c := start(t, oneSmallGroup)
-	c.eventually("three replicas state the date", c.askWitnessedDate)
+	c.eventually("the replicas state the date", c.askWitnessedDate)
 	_, backups := c.roles()
 	c.must(backups[0].Kill())
 	c.publish(c.client("punctual", 1), "t", "served")
-	knownbug.Expect(t, c.askWitnessedDate())
+	c.eventually("two replicas state the date", c.askWitnessedDate)
 }
 
 // askWitnessedDate asks an edge for the replicas' date, as a gateway does whose clock is ahead.

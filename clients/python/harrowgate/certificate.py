@@ -37,6 +37,7 @@ class Certificate:
         # By an edge's name, the time before which its certificates are revoked.
         listed = (text.partition("-") for text in fragment.get("revoked", []))
         self.revoked_edges = {f"edge-{int(number)}": int(before) for number, _, before in listed}
+        self.among = int(fragment.get("among", ["0"])[0])  # How many replicas its group has, if it says.
         self.rights = uri.path, {key: value for key, value in query.items() if key not in _EDITION}
 
 

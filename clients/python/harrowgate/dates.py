@@ -8,7 +8,7 @@ from .certificate import Certificate
 from .expiry import Context
 from .openssl import openssl, pem
 
-_WITNESSES = 3
+_LARGEST_GROUP = 5
 _REPLICA = re.compile(rb"\x06\x03\x55\x04\x03[\x0c\x13](.)(?=replica-)", re.DOTALL)  # Before its common name.
 
 
@@ -22,7 +22,7 @@ def attested_date(context: Context, der: bytes, nonce: bytes) -> int:
 
 def witnessed_date(context: Context, statements: list[bytes], nonce: bytes) -> int:
     """Follow pki.Credential.WitnessedDate of the Go client."""
-    sets, names, dates = set(), set(), []
+    sets, names, dates, size = set(), set(), [], 0
     for statement in statements:
         der, rest = _counted(statement)
         signature, message = _counted(rest)
@@ -38,8 +38,9 @@ def witnessed_date(context: Context, statements: list[bytes], nonce: bytes) -> i
             sets.add((signer.cluster, *query.get("group", [""]), *query.get("lineup", [""])))
             names.add(der[name.end() :][: name[1][0]])
             dates.append(date)
-    if len(sets) != 1 or len(names) < _WITNESSES:
-        raise ValueError("the answer is not a statement of the date by three replicas of one group")
+            size = max(size, signer.among or _LARGEST_GROUP)
+    if len(sets) != 1 or len(names) <= size // 2:
+        raise ValueError("the answer is not a statement of the date by most replicas of one group")
     return max(dates)
 
 

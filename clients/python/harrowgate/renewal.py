@@ -138,7 +138,7 @@ class Renewer:
             self._unconfirmed = False
 
     def _fetch_date(self, address: _Address) -> None:
-        """Get the date by the authority's word, or by that of three replicas."""
+        """Get the date by the authority's word, or by that of most of a group's replicas."""
         nonce, asked_at = os.urandom(16), real_time()
         answer, _ = self._ask(address, date_nonce=nonce)
         if "witnesses" in answer:

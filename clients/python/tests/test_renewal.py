@@ -3,6 +3,7 @@
 import base64
 import contextlib
 import json
+import signal
 import socket
 import ssl
 import subprocess
@@ -130,6 +131,7 @@ class RenewalTest(unittest.TestCase):
         self.assertRaisesRegex(OSError, "revoked", meet_thief, older)
 
     def test_replicas_state_the_date_while_no_signer_runs(self) -> None:
+        self.cluster = self.enterContext(Cluster("--replicas", "5", "--edges", "1"))
         self.cluster.kill_signer()
         self.test_a_clock_past_the_end_of_the_edges_certificate()
         context, nonce = load_credential(self.cluster.credential("other")), bytes(16)
@@ -152,6 +154,12 @@ class RenewalTest(unittest.TestCase):
         ):
             with self.assertRaises((ValueError, subprocess.CalledProcessError)):
                 witnessed_date(context, statements, asked)
+
+    def test_two_replicas_of_three_state_the_date(self) -> None:
+        self.cluster.kill_signer()
+        self.cluster.signal("replicas", 2, signal.SIGSTOP)
+        self.addCleanup(self.cluster.signal, "replicas", 2, signal.SIGCONT)
+        self.test_a_clock_past_the_end_of_the_edges_certificate()
 
     def test_a_clock_past_the_end_of_the_edges_certificate(self) -> None:
         credential = self.cluster.credential("gw", "--all-topics", "--lifetime", "3650d")

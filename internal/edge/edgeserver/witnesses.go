@@ -12,14 +12,19 @@ import (
 // witnessPatience is how long one group has to state the date.
 const witnessPatience = 3 * time.Second
 
-// witnessDate returns the statements of the first group in which enough replicas answer, or nil.
-func (s *server) witnessDate(ctx context.Context, nonce []byte) [][]byte {
+// witnessDate returns the statements of most of a group's replicas, or nil. It prefers
+// pki.DateWitnesses of them, which a client needs if their certificates do not state the group's size.
+func (s *server) witnessDate(ctx context.Context, nonce []byte) (best [][]byte) {
 	for _, group := range s.links() {
-		if statements := askWitnesses(ctx, group, nonce); len(statements) == pki.DateWitnesses {
+		statements := askWitnesses(ctx, group, nonce)
+		if len(statements) == pki.DateWitnesses {
 			return statements
 		}
+		if best == nil && len(statements) > group.Count()/2 {
+			best = statements
+		}
 	}
-	return nil
+	return best
 }
 
 func askWitnesses(ctx context.Context, group *links.Links, nonce []byte) (statements [][]byte) {

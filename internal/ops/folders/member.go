@@ -80,6 +80,11 @@ func RenewAfter(c config.Cluster, authority *pki.Authority, name string, revoked
 	id := pki.Identity{Name: m.name, Role: m.role, Group: m.group}
 	if m.role == pki.RoleReplica {
 		id.Lineup = c.Resized.Of(m.group.Index).Lineup
+		for _, other := range members {
+			if other.role == pki.RoleReplica && other.group == m.group {
+				id.Among++
+			}
+		}
 		var err error
 		if id.Issued, err = dateAfter(c.MovedAt[name], time.Now()); err != nil {
 			return nil, fmt.Errorf("%s: %w", name, err)

@@ -65,6 +65,7 @@ type Identity struct {
 	Issued   uint64     // Unix nanoseconds; revocation is by name and this time
 	Group    wire.Group // of a replica, in a cluster of several
 	Lineup   int        // of a replica: which set of its group's replicas it is one of
+	Among    int        // of a replica: how many that set has, or 0 if its certificate does not say
 	Replaces [][16]byte // the clusters that an edge's own has replaced: see statement.go
 	// Spare is set for a spare, and for a replica whose seat a spare claims.
 	Spare *Spare
@@ -177,7 +178,7 @@ func (id Identity) Validate() error {
 // The name is the certificate's common name. The rest is its one URI:
 //
 //	harrowgate://CLUSTER/v1/ROLE?issued=NANOSECONDS[&priority=1][&topic=PREFIX]...[&follow=PREFIX]...[&group=INDEX-COUNT-ID][&replaces=CLUSTER]...[&peer=ADDRESS&link=ADDRESS]
-//		[&renewed=NANOSECONDS][&trust=PIN&trust=PIN][&renew=FROM-BY][&origin=CLUSTER][#[after=NANOSECONDS[.NANOSECONDS]...][&revoked=EDGE-NANOSECONDS]...[&transient=1]]
+//		[&renewed=NANOSECONDS][&trust=PIN&trust=PIN][&renew=FROM-BY][&origin=CLUSTER][#[after=NANOSECONDS[.NANOSECONDS]...][&revoked=EDGE-NANOSECONDS]...[&transient=1][&among=COUNT]]
 //
 // The fragment has what clients of version 0.5.0 must pass over. They would take a new part of the query for a change of rights.
 //
@@ -220,6 +221,9 @@ func (id Identity) uri(host [16]byte) *url.URL {
 	}
 	if id.Transient {
 		fragment.Set("transient", "1")
+	}
+	if id.Among > 0 {
+		fragment.Set("among", strconv.Itoa(id.Among))
 	}
 	return &url.URL{
 		Scheme:   uriScheme,
@@ -307,6 +311,7 @@ func IdentityOf(cert *x509.Certificate) (Identity, error) {
 		return Identity{}, fmt.Errorf("certificate has a malformed renewal: %w", err)
 	}
 	id.Transient = fragment.Has("transient")
+	id.Among, _ = strconv.Atoi(fragment.Get("among")) // or else it does not say
 	if fragment.Has("after") {
 		if err := id.Precedents.UnmarshalText([]byte(fragment.Get("after"))); err != nil {
 			return Identity{}, fmt.Errorf("certificate names a malformed revocation: %w", err)

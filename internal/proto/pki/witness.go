@@ -2,6 +2,7 @@ package pki
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -15,8 +16,8 @@ import (
 //	| the client's nonce | the date in Unix seconds 8 |
 const datePurpose = "harrowgate date"
 
-// DateWitnesses is how many replicas of one group must do so. That is most of the largest group.
-const DateWitnesses = 3
+// DateWitnesses is how many replicas of one group must do so at most. That is most of the largest group.
+const DateWitnesses = wire.MaxReplicas/2 + 1
 
 // WitnessDate returns a replica's statement. One on a spare's certificate makes none, since a client cannot check its seat.
 func (c *Credential) WitnessDate(nonce []byte, date time.Time) ([]byte, error) {
@@ -33,7 +34,7 @@ func (c *Credential) WitnessedDate(cluster [16]byte, statements [][]byte, nonce 
 		lineup int
 	}
 	member := &Credential{Identity: Identity{Cluster: cluster}, trust: c.Current().trust} // c may be from before a salvage
-	sets, names := map[set]bool{}, map[string]bool{}
+	sets, names, needed := map[set]bool{}, map[string]bool{}, 1
 	for _, signed := range statements {
 		if len(signed) < 8 {
 			return latest, errNotWitnessed
@@ -45,14 +46,15 @@ func (c *Credential) WitnessedDate(cluster [16]byte, statements [][]byte, nonce 
 			return latest, errors.Join(errNotWitnessed, err)
 		}
 		sets[set{signer.Group, signer.Lineup}], names[signer.Name] = true, true
+		needed = max(needed, cmp.Or(signer.Among, wire.MaxReplicas)/2+1)
 		if date.After(latest) {
 			latest = date
 		}
 	}
-	if len(sets) != 1 || len(names) < DateWitnesses {
+	if len(sets) != 1 || len(names) < needed {
 		return latest, errNotWitnessed
 	}
 	return latest, nil
 }
 
-var errNotWitnessed = errors.New("the answer is not a statement of the date by three replicas of one group")
+var errNotWitnessed = errors.New("the answer is not a statement of the date by most replicas of one group")
