@@ -189,6 +189,7 @@ typedef struct {
     hg_post_state state;
     hg_sent sent;
     uint8_t number, edge, repeats;
+    uint8_t haves; /* commands that others have brought since its edge last gave news */
     bool is_short; /* its edge knows the short exchange */
     bool line_open, line_begun;
     bool spread; /* its checks are out of step with the other posts' */

@@ -11,6 +11,7 @@ enum {
     LIFE_BY_TCP_S = 12 * 3600,
     LIFE_MARGIN_S = 600, /* by UDP, beyond the next check */
     MOST_REPEATS = 2,
+    MOST_HAVES = 3, /* if they were lost, the edge has used up the wake-ups that one registration allows */
     LEAST_PAUSE_MS = 500
 };
 
@@ -63,6 +64,11 @@ static void enter(hg_client *c, hg_post *post, hg_post_state state, uint32_t for
     post->state = state;
     post->due = hg_after(c, for_ms);
     hg_wake_at(c, post->due);
+}
+
+static void register_anew(hg_client *c, hg_post *post) {
+    post->spread = false;
+    enter(c, post, HG_POST_IDLE, 0);
 }
 
 /* Follows any sign that the edge is another than it was, which may be of an older version. */
@@ -214,6 +220,7 @@ static void time_out(hg_client *c, hg_post *post) {
 
 static void take_news(hg_client *c, hg_post *post, const hg_news *news) {
     post->told_at = c->now;
+    post->haves = 0;
     post->is_short = news->is_short;
     post->failing_since = HG_NEVER;
     if (news->newest > c->reader.place.commit) {
@@ -227,15 +234,19 @@ static void take_news(hg_client *c, hg_post *post, const hg_news *news) {
         enter(c, post, HG_POST_IDLE, (UINT32_C(50) << post->repeats) - 50);
         post->repeats = (uint8_t)hg_at_most(post->repeats + 1U, 12);
     } else if (post->state != HG_POST_IDLE && !news->registered) {
-        post->spread = false;
-        enter(c, post, HG_POST_IDLE, 0);
+        register_anew(c, post);
     }
 }
 
 /* The other edges hold their wake-ups back for a moment, so that the device can call them off. */
 static void call_off_standbys(hg_client *c) {
-    for (const hg_post *other = c->posts; other < end_of_posts(c) && !by_tcp(c); other++) {
-        if (other->state == HG_POST_REGISTERED && other->is_short) {
+    for (hg_post *other = c->posts; other < end_of_posts(c) && !by_tcp(c); other++) {
+        if (other->state != HG_POST_REGISTERED) {
+            continue;
+        }
+        if (other->haves++ == MOST_HAVES) {
+            register_anew(c, other);
+        } else if (other->is_short) {
             hg_frame frame;
             hg_encode_have(&frame, other->number, c->reader.next.commit);
             hg_datagram_send(c, &frame, other->edge, HG_PROBE);
@@ -246,9 +257,7 @@ static void call_off_standbys(hg_client *c) {
 static void take_command(hg_client *c, hg_post *post, hg_bytes body) {
     bool current = post->state != HG_POST_IDLE && is_lead_current(c);
     c->link.edge = post->edge;
-    post->spread = false;
-    enter(c, post, HG_POST_IDLE,
-          0); /* if the command is not taken, registering again will bring news of it */
+    register_anew(c, post); /* if the command is not taken, registering again will bring news of it */
     if (current) {
         hg_reader_take_brought(c, body, c->now - ((uint32_t)c->now - post->sent.at));
     }
@@ -304,8 +313,7 @@ void hg_posts_tend(hg_client *c) {
         if (post->state == HG_POST_REGISTERED && post->is_short && hg_reader_is_caught_up(c) &&
             (c->lead.post == NULL || (c->lead.post == post && !is_lead_current(c)))) {
             c->lead.post = post;
-            post->spread = false;
-            enter(c, post, HG_POST_IDLE, 0);
+            register_anew(c, post);
         }
         bool wanted = post->state == HG_POST_IDLE && hg_reader_is_caught_up(c) && hg_is_due(c, post->due);
         if ((wanted || post->state == HG_POST_DIALLING) && hg_has_ticket(c)) {

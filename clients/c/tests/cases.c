@@ -932,6 +932,20 @@ static void an_edge_that_has_returned_soon_wakes_the_device(void) {
     }
 }
 
+static void a_standby_that_has_missed_many_commands_is_registered_again(void) {
+    begin(__func__, HG_WAKE_BY_UDP, true, true);
+    device_run_for(HG_MINUTE);
+    const hg_post *standby = &d.client.posts[(d.client.lead.post->number + 1) % HG_LINES];
+    unsigned edge = standby->edge;
+    w.faults.down[edge] = true;
+    edge_restart(edge);
+    for (int i = 0; i < 4; i++) {
+        cluster_add_command(8, 0);
+        device_run_for(5 * HG_SECOND);
+    }
+    CHECK(standby->edge != edge || standby->state != HG_POST_REGISTERED);
+}
+
 /* Lays the first sector out as version 0.7.0 did, and returns how much of it is then used. */
 static uint32_t remove_parities(void) {
     uint32_t at = 0;
@@ -1029,6 +1043,7 @@ int main(void) {
     checks_that_all_fall_due_in_a_sleep_are_spread_again();
     a_write_by_tls_does_not_wait_for_the_signer();
     an_edge_that_has_returned_soon_wakes_the_device();
+    a_standby_that_has_missed_many_commands_is_registered_again();
     flash_without_parities_opens_and_brings_no_older_state_back();
     the_layout_of_flash_stays();
     return 0;

@@ -254,7 +254,10 @@ func (c *caller) Tell(m wire.News) {
 		r.staged()
 		return
 	}
-	c.send(&m)
+	if !c.send(&m) && m.Seen && !m.Registered {
+		c.way.back.SkipToLast() // a gateway that has had that reply needs no other
+		c.send(&m)
+	}
 }
 
 // Deliver implements reads.Sink.

@@ -65,6 +65,25 @@ func TestAHeldAnswerAndItsWakeUpWaitForTheSave(t *testing.T) {
 	}
 }
 
+func TestAWakeUpStillComesAfterAllItsCopiesWereLost(t *testing.T) {
+	b := newBench(t)
+	g, readers := b.newListener()
+	var a Arrival
+	a.Open(b.ring, b.unix(), Route{Gateway: netip.MustParseAddrPort("192.0.2.1:1")}, g.seal(&wire.Listen{ID: 1, After: 1, Seconds: 60, Prefix: []byte("commands/meter/")}))
+	b.desk.Receive(b.now, b.unix(), &a)
+	c := &caller{readers: readers, way: b.desk.TakeReads()[0].way}
+	var p Parcel
+	for range seal.MaxReplies + 1 {
+		c.Tell(wire.News{Result: wire.OK, Newest: 2, Seen: true})
+	}
+	if readers.Take(b.now, &p); p.Len() != seal.MaxReplies+1 {
+		t.Fatalf("it is sent %d", p.Len())
+	}
+	if last, _ := p.Append(nil, seal.MaxReplies, b.unix(), random); g.sender.Open(seal.Clock{Now: b.now, Unix: b.unix()}, last).Kind != seal.Answered {
+		t.Error("the gateway does not take the last")
+	}
+}
+
 func TestAGatewayIsToldThatACopyOfItsListenCameFirst(t *testing.T) {
 	b := newBench(t)
 	g, readers := b.newListener()

@@ -23,6 +23,10 @@ const (
 // wakeGaps lie between the copies of a wake-up that may be lost. The gateway ends them by registering again.
 var wakeGaps = [...]time.Duration{time.Second, 3 * time.Second / 2, 4 * time.Second, 15 * time.Second, time.Minute, 4 * time.Minute}
 
+// A gateway that has answered none of so many copies may have had the record from another edge,
+// and still rely on this one. So its listener waits again, and each further record brings a copy.
+const unheardCopies = 2
+
 // keptWakeUps is how many wake-ups a reliable registration outlasts. With its first and last news, that is
 // as many replies as one request may have. It nearly halves the datagrams that a command takes.
 const keptWakeUps = seal.MaxReplies - 2
@@ -54,7 +58,7 @@ type registered struct {
 	after  wire.Commit
 	waker  Waker
 	lead   *lead // nil unless its record may be brought
-	stem   *stem // nil once its wake-up is to end it
+	stem   *stem // nil while no record can wake it
 
 	previous, next  *registered   // of the same prefix, until it is woken
 	older           *registered   // of the same credential
@@ -66,6 +70,7 @@ type registered struct {
 	id, sent        uint32
 	round           round // see wakeQueue.add
 	copies          uint8 // of the news, so far
+	stemSize        uint8 // of Registration.Stem
 	wakeUps         uint8 // that it has outlasted
 	reliable, quiet bool
 	standby         bool
@@ -106,7 +111,7 @@ func (c *Core) Listen(now time.Duration, r *Registration, waker Waker) {
 	}
 	l := ls.add(registered{
 		reader: r.Reader, id: r.ID, sent: r.Sent, prefix: r.Prefix, after: r.After, waker: waker, reliable: r.Reliable, quiet: r.Quiet, standby: r.Standby,
-		stem: s, ends: now + min(r.Lasts, wire.MaxListen),
+		stem: s, stemSize: uint8(len(r.Stem)), ends: now + min(r.Lasts, wire.MaxListen),
 	}, replaced)
 	// A revocation that has overtaken the request would never end a lead.
 	if r.Lead.Bringer != nil && r.Lead.Revocations >= c.replicas.Revocations {
@@ -208,11 +213,29 @@ func (c *Core) wakeListener(l *registered, news wire.News) {
 
 func (c *Core) repeatNews(l *registered) {
 	l.owed = false
-	if l.waker.Tell(l.news); l.reliable || int(l.copies) == len(wakeGaps) {
+	if l.waker.Tell(l.news); l.copies >= unheardCopies && l.news.Seen && c.now < l.ends {
+		c.waitAgain(l)
+	}
+	switch {
+	case !l.reliable && int(l.copies) < len(wakeGaps):
+		c.repeatLater(l)
+	case l.stem == nil:
 		c.listeners.remove(l)
+	default:
+		l.repeatAt = 0
+	}
+}
+
+func (c *Core) waitAgain(l *registered) {
+	if l.after = max(l.after, l.news.Newest); l.stem != nil {
 		return
 	}
-	c.repeatLater(l)
+	if l.stem = c.stemFor(l.prefix, l.prefix[:l.stemSize]); l.stem != nil {
+		l.quiet = true
+		c.listeners.endLead(l)
+		c.listeners.wait(l)
+		c.listeners.setDue(l, l.ends)
+	}
 }
 
 // tendListeners repeats wake-ups, and ends the registrations whose time is up or whose credentials were revoked.
@@ -241,12 +264,17 @@ func (ls *listeners) add(fresh registered, replaced *registered) (l *registered)
 			ls.setDue(l, l.ends)
 		}
 	}
+	ls.wait(l)
+	return l
+}
+
+// wait has a listener woken by the records of its prefix.
+func (ls *listeners) wait(l *registered) {
 	if l.next = ls.byPrefix[l.prefix]; l.next != nil {
 		l.next.previous = l
 	}
 	ls.byPrefix[l.prefix] = l
 	l.stem.listeners++
-	return l
 }
 
 // silence sees to it that a listener is told nothing more.

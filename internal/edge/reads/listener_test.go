@@ -89,8 +89,27 @@ func TestAWakeUpThatMayBeLostIsRepeatedUntilTheGatewayRegistersAgain(t *testing.
 	w.pass(2 * time.Second)
 	w.register(2, "commands/all/")
 	w.pass(6 * time.Minute)
-	if len(away.news) != 8 || len(back.news) != 3 || w.core.Stats().Listeners != 1 {
-		t.Errorf("they are told %d and %d times, and %d listen", len(away.news), len(back.news), w.core.Stats().Listeners)
+	if len(away.news) != 8 || len(back.news) != 3 {
+		t.Errorf("they are told %d and %d times", len(away.news), len(back.news))
+	}
+	if w.pass(time.Hour); w.core.Stats().Listeners != 0 {
+		t.Errorf("%d listen beyond their time", w.core.Stats().Listeners)
+	}
+}
+
+// Its gateway has had the record from another edge, and still relies on this one.
+func TestAListenerThatHasMissedItsWakeUpIsWokenByTheNextRecord(t *testing.T) {
+	for _, after := range []time.Duration{3 * time.Second, 10 * time.Second, time.Minute, 20 * time.Minute} {
+		w := newWorld(t)
+		s := w.register(1, "commands/1/")
+		w.write("commands/1/valve", 10)
+		for range 2 {
+			w.pass(after)
+			w.write("commands/1/valve", 10)
+			if w.pass(time.Second); s.last().Newest != w.head() || s.last().Registered {
+				t.Errorf("after %v it is last told %+v, and not of %d", after, s.last(), w.head())
+			}
+		}
 	}
 }
 

@@ -638,6 +638,26 @@ func TestAShortExchangeTakesOneWayAndOutlastsAnyTwoFrozenEdges(t *testing.T) {
 	}
 }
 
+// An edge's wake-ups are limited by the size of the registration, and a wire.Have gets no answer.
+func TestAListenerFindsOutThatItsStandbyHasMissedManyCommands(t *testing.T) {
+	f := newField(t, listen.ByUDP, 3, 1)
+	f.short = true
+	f.pass(time.Minute)
+	lead := f.core.tracks[0].sleeper.Edge()
+	standby := (lead + 1) % 3
+	f.frozen[standby] = true
+	for range 4 {
+		f.commit()
+		f.pass(5 * time.Second)
+	}
+	f.frozen[standby] = false
+	f.pass(5 * time.Second)
+	f.frozen[lead], f.frozen[(lead+2)%3] = true, true
+	if took := f.command(); took > 5*time.Second {
+		t.Errorf("a command took %v", took)
+	}
+}
+
 func TestWhatAnIdleListenerCostsWithALead(t *testing.T) {
 	for way, megabytes := range map[listen.Way]float64{listen.ByTCP: 2, listen.ByUDP: 2.2} {
 		f := newField(t, way, 5, 1)

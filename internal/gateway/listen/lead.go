@@ -8,6 +8,9 @@ import (
 // With Config.Short, the post at the edge to which errands go is the lead, if that edge knows how. Its wake-up is the record
 // itself (wire.Await). The others are standbys: they wake the gateway a moment later, unless it says that it has the record.
 
+// After mostHaves a standby registers again. If they were lost, its edge has used up the wake-ups that one registration allows.
+const mostHaves = 3
+
 // A shortness is what a post's edge has last said of wire.News.Short.
 type shortness uint8
 
@@ -23,7 +26,7 @@ func (l *Listener) mayLead(p *post) bool {
 
 // registration returns the frame with which a post registers.
 func (l *Listener) registration(p *post, m wire.Listen) wire.Message {
-	if p.leads, p.at = l.mayLead(p), (wire.Place{After: m.After}); p.leads {
+	if p.leads, p.at, p.haves = l.mayLead(p), (wire.Place{After: m.After}), 0; p.leads {
 		p.at = l.place
 		return &wire.Await{Listen: m, View: p.at.View, Accepted: p.at.Accepted, Size: l.paddedSize()}
 	}
@@ -35,10 +38,10 @@ func (l *Listener) registration(p *post, m wire.Listen) wire.Message {
 func (l *Listener) tendLead(p *post) {
 	switch leads := l.mayLead(p); {
 	case p.state != registered || l.place.After == 0:
-	case leads != p.leads || leads && p.at != l.place:
+	case leads != p.leads || leads && p.at != l.place, p.haves == mostHaves && p.at.After < l.after:
 		p.state, p.due, p.every = unregistered, l.now, 0
 	case !leads && p.short == isShort && l.config.Way == ByUDP && p.at.After < l.after: // on a line, the wake-up costs no more than this
-		p.at.After = l.after
+		p.at.After, p.haves = l.after, p.haves+1
 		l.send(p, p.edge, (&wire.Have{ID: l.id + uint32(p.number), After: l.after}).Append(nil))
 	}
 }

@@ -48,6 +48,7 @@ type post struct {
 	short shortness
 	leads bool       // its latest registration is a wire.Await
 	at    wire.Place // from which that waits
+	haves int        // that have followed it
 }
 
 // slot returns the seal.Sender's slot for the post's latest request. A quiet one takes
