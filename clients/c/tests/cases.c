@@ -989,7 +989,30 @@ static void the_layout_of_flash_stays(void) {
     CHECK(remove_parities() == 496 && hg_crc32(0, hg_bytes_of(flash, 496)) == 0x10aa195f);
 }
 
-int main(void) {
+/* An open bug, which a Go test reports. */
+static int print_lateness_after_udp_became_blocked(void) {
+    begin(__func__, HG_WAKE_BY_WRITES, false, true);
+    write_reading(HG_STORED);
+    memset(w.faults.down, true, sizeof w.faults.down);
+    device_publish(190);
+    device_run_for(HG_HOUR);
+    w.faults.udp_blocked = true;
+    for (unsigned dials = w.dials; w.dials == dials;) {
+        device_run_for(HG_SECOND);
+    }
+    device_run_for(2 * HG_MINUTE);
+    memset(w.faults.down, false, sizeof w.faults.down);
+    unsigned seconds = 0;
+    for (; device_is_pending(); seconds++) {
+        device_run_for(HG_SECOND);
+    }
+    return printf("%us", seconds) < 0;
+}
+
+int main(int count, char **arguments) {
+    if (count > 1 && strcmp(arguments[1], "lateness") == 0) {
+        return print_lateness_after_udp_became_blocked();
+    }
     a_reading_after_a_pause_takes_one_datagram_and_two_saves();
     a_device_that_has_lost_its_clock_asks_first();
     a_write_that_was_never_sent_is_not_unknown();

@@ -3,12 +3,16 @@ package recall
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"os"
+	"runtime"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"corvale.example/harrowgate/internal/lab/knownbug"
 )
 
 func must(t *testing.T, errs ...error) {
@@ -49,11 +53,6 @@ func TestARecallEndsAConnectionBehindANAT(t *testing.T) {
 		t.Skip("it needs the right to raw sockets:", err)
 	}
 	must(t, raw.Close())
-	const flagsAt, syn = 13, 2
-	dropSYNs := []unix.SockFilter{
-		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: flagsAt}, {Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: syn, Jf: 1},
-		{Code: unix.BPF_RET | unix.BPF_K}, {Code: unix.BPF_RET | unix.BPF_K, K: 1 << 16},
-	}
 	checkRecall(t, "127.0.0.1", dropSYNs)
 	if l, err := net.Listen("tcp", "[::1]:0"); err == nil {
 		must(t, l.Close())
@@ -61,8 +60,29 @@ func TestARecallEndsAConnectionBehindANAT(t *testing.T) {
 	}
 }
 
-// checkRecall puts the filter, if any, before the client.
+const tcpFlagsAt, syn = 13, 2
+
+var dropSYNs = []unix.SockFilter{
+	{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: tcpFlagsAt}, {Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: syn, Jf: 1},
+	{Code: unix.BPF_RET | unix.BPF_K}, {Code: unix.BPF_RET | unix.BPF_K, K: 1 << 16},
+}
+
+func TestARecallWithoutRawSocketsEndsAConnectionBehindANAT(t *testing.T) {
+	knownbug.Expect(t, recalled(t, "127.0.0.1", dropSYNs, time.Second, func() {
+		runtime.LockOSThread() // for good, so the thread ends with its goroutine
+		var none [2]unix.CapUserData
+		if err := unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &none[0]); err != nil {
+			t.Error(err)
+		}
+	}))
+}
+
 func checkRecall(t *testing.T, to string, filter []unix.SockFilter) {
+	must(t, recalled(t, to, filter, 30*time.Second, func() {}))
+}
+
+// recalled puts the filter, if any, before the client. It calls prepare on the goroutine that recalls.
+func recalled(t *testing.T, to string, filter []unix.SockFilter, patience time.Duration, prepare func()) (missed error) {
 	port, err := net.ListenTCP("tcp", nil)
 	must(t, err)
 	t.Cleanup(func() { _ = port.Close() })
@@ -87,12 +107,14 @@ func checkRecall(t *testing.T, to string, filter []unix.SockFilter) {
 	done := make(chan error, 1)
 	go func() {
 		defer close(done)
+		prepare()
 		NewBook(dir).Recall(ctx, func() uint32 { return 100 }, Ways{Ports: []*net.TCPListener{port}}, func(_ int, err error) { done <- err })
 	}()
-	must(t, client.SetReadDeadline(time.Now().Add(30*time.Second)))
+	must(t, client.SetReadDeadline(time.Now().Add(patience)))
 	if _, err := client.Read(make([]byte, 1)); !errors.Is(err, unix.ECONNRESET) {
-		t.Errorf("the client's read ended with %v", err)
+		missed = fmt.Errorf("the client's read ended with: %w", err)
 	}
 	stop()
 	must(t, <-done)
+	return missed
 }

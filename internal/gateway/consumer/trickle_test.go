@@ -3,9 +3,11 @@ package consumer
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -119,6 +121,28 @@ func TestALossyEdgeCostsLittleMoreThanALostOne(t *testing.T) {
 		if got.longestWait > clean+time.Second || got.moves != 1 {
 			t.Errorf("with %s a record waited %v, against %v with a clean cut, and the consumer moved %d times", name, got.longestWait, clean, got.moves)
 		}
+	}
+}
+
+// Either cannot tell the edge's losses from its own link's.
+func TestAGatewayAndAConsumerThatFoundAllEdgesSlowLeaveALossyEdge(t *testing.T) {
+	gateway := race{config: Config{Edges: 3, Gateway: true}, backlog: 1000, duration: 20 * time.Second, rate: func(edge int, _ time.Duration) int {
+		return []int{2000, quickLink, quickLink}[edge]
+	}}
+	stayer := race{config: Config{Edges: 3}, backlog: 1000, duration: 20 * time.Second, rate: func(edge int, now time.Duration) int {
+		if edge == 0 || now < 5*time.Second {
+			return 2000
+		}
+		return quickLink
+	}}
+	for name, r := range map[string]race{"gateway": gateway, "consumer": stayer} {
+		t.Run(name, func(t *testing.T) {
+			var shown error
+			if got := r.run(t); got.useful < r.backlog*recordSize {
+				shown = fmt.Errorf("after 20 s beside two sound edges it has done %+v", got)
+			}
+			knownbug.Expect(t, shown)
+		})
 	}
 }
 
