@@ -76,7 +76,29 @@ In the simulator, with six random streams, only the edges' packets to the primar
 | 60% | after 2 to 8 s | the same |
 | all | after 2 to 4 s | the same |
 
-Counting tests that are merely not prompt would move the primary sooner. It was not built, since a busy primary's tests are not prompt either, and a needless handover at the peak costs more.
+So an edge now also counts the tests that lag by 150 ms, while the path carries too little to account for that. After five, none over 10 s after the last, it calls the path **lossy** if most of its other paths have had none meanwhile.
+A busy primary's tests can lag too, and a needless handover at the peak costs more than the loss. So a lossy primary gives way only in a calm. A backup's paths carry fewer packets, so the verdict stands for a minute after the last lag.
+
+| loss | the primary gave way, in six runs |
+|---|---|
+| 10% | after 6 to 9 s |
+| 25% | after 4.5 to 6 s |
+
+Counting from 200 ms, which is when TCP repeats a packet, missed most single losses, and the primary still led after 20 s. With 1, 3 and 10% lost on every path, 0, 1 and 0 primaries gave way in 90 s.
+
+### A whole site's bad links
+
+Writes had been seen to wait 20 s when a site lost 12% of its packets, 10 s at 20%, and almost 6 s at 1.5 Mbit/s a host. These are the longest waits in 40 s, with the cluster and load of "Measured", on a busy machine. Each figure is one run.
+
+| the site's links | it has the primary | it has not |
+|---|---|---|
+| lose 12% each way | 1.0 s | 0.9 s |
+| lose 20% | 1.7 s | 1.5 s |
+| carry 1.5 Mbit/s a host | 4.1 s, 1.6 s | 1.5 s |
+
+In the simulator, 16 runs with such losses had at most 2.3 s. The wait of 4.1 s came after the primary had given way, within a second of the fault. It was not traced further.
+
+With 40% lost between one edge and its gateways, the longest wait was 7.5 and 2.9 s by TLS, and under 1 s by datagram. With only small writes it was 2.9 and 1.6 s by TLS. That fits the silence that a client allows an upload: in its core, a write of 20 kB waits 7 s at a silent edge, and a small one 0.5 s.
 
 ## Tests
 

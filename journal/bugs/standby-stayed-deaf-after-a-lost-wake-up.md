@@ -6,4 +6,5 @@
 - **Fix:** After three unanswered copies the edge has the listener wait again, so each new record brings a copy. Those are limited to three times the registration's size, so the Go and C listeners register again at every fourth command.
 - **Rejected:** An answer to each `Have`, which would make a command's 6 datagrams 8.
 - **Tests:** `TestAListenerThatHasMissedItsWakeUpIsWokenByTheNextRecord`, `TestAWakeUpStillComesAfterAllItsCopiesWereLost`, `TestAListenerFindsOutThatItsStandbyHasMissedManyCommands`, and `a_standby_that_has_missed_many_commands_is_registered_again` in C.
+  On real processes the same steps then took at most 0.2 s.
 - **Cost:** Up to one more datagram for each command by UDP, on average. An edge keeps a dead listener until its registration ends, as it does one that has had no command.
