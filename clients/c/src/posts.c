@@ -11,7 +11,7 @@ enum {
     LIFE_BY_TCP_S = 12 * 3600,
     LIFE_MARGIN_S = 600, /* by UDP, beyond the next check */
     MOST_REPEATS = 2,
-    MOST_HAVES = 3, /* if they were lost, the edge has used up the wake-ups that one registration allows */
+    MOST_HAVES = 4, /* if they were lost, the edge has used up the wake-ups that one registration allows */
     LEAST_PAUSE_MS = 500
 };
 

@@ -939,7 +939,7 @@ static void a_standby_that_has_missed_many_commands_is_registered_again(void) {
     unsigned edge = standby->edge;
     w.faults.down[edge] = true;
     edge_restart(edge);
-    for (int i = 0; i < 4; i++) {
+    for (int i = 0; i < 5; i++) {
         cluster_add_command(8, 0);
         device_run_for(5 * HG_SECOND);
     }

@@ -646,7 +646,7 @@ func TestAListenerFindsOutThatItsStandbyHasMissedManyCommands(t *testing.T) {
 	lead := f.core.tracks[0].sleeper.Edge()
 	standby := (lead + 1) % 3
 	f.frozen[standby] = true
-	for range 4 {
+	for range 5 {
 		f.commit()
 		f.pass(5 * time.Second)
 	}

@@ -9,7 +9,7 @@ import (
 // itself (wire.Await). The others are standbys: they wake the gateway a moment later, unless it says that it has the record.
 
 // After mostHaves a standby registers again. If they were lost, its edge has used up the wake-ups that one registration allows.
-const mostHaves = 3
+const mostHaves = 4
 
 // A shortness is what a post's edge has last said of wire.News.Short.
 type shortness uint8
