@@ -405,3 +405,45 @@ func TestAGiveUpTakesNothingFromTheOldBackupThatARestoreHasUndone(t *testing.T) 
 		t.Errorf("it serves %d readings, and the old backup has %d", read, len(kept))
 	}
 }
+
+func TestAGiveUpKeepsTheIntactRecordsOfAChainThatWasPruned(t *testing.T) {
+	a, second := startArchiving(t, t.TempDir), t.TempDir()
+	follow := []string{"backup", "--follow", "--keep", "1s", "--to", second}
+	end := a.background(follow...)
+	a.awaitBackup(second)
+	first := len(a.readings)
+	for range 6 { // so that a volume has several objects
+		a.write(4)
+		a.awaitBackup(second)
+	}
+	a.write(archiveMeters)
+	a.awaitBackup(second)
+	a.must(end(syscall.SIGTERM))
+	copied := a.catalogOf(second).Chains[0]
+	a.eventually("the replicas have deleted the entries that it would go on with", func() error {
+		a.write(archiveMeters)
+		list, _, err := a.Admin.Volumes(a.ctx())
+		if err != nil || list.Local() < copied.Commit+600 {
+			return errors.Join(err, errors.New("they have not"))
+		}
+		return nil
+	})
+	end = a.background(follow...)
+	a.eventually("the first chain is pruned", func() error {
+		a.write(archiveMeters / 4)
+		if _, err := a.verifyBackup(second); err != nil || a.catalogOf(second).Chain(copied.Number) != nil {
+			return errors.Join(err, errors.New("it is not"))
+		}
+		return nil
+	})
+	a.awaitBackup(second)
+	commits := a.commitsOfReadings()
+	entry := a.blockOf(commits[first+14]).First
+	a.must(end(syscall.SIGTERM), a.endBackup(syscall.SIGTERM), os.RemoveAll(a.to))
+	hidePiecesOf(a.cluster, second, entry)
+	a.emptyCaches()
+	spans := a.giveUp(second, "--gone", a.to)
+	if lost := len(a.readings) - len(a.outside(spans, commits)); lost == 0 || lost > 5 { // an object has up to four, and the verdicts of one more
+		t.Fatalf("it gives up %v, which have %d readings", spans, lost)
+	}
+}
