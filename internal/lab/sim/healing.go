@@ -46,6 +46,7 @@ type spare struct {
 
 	budget   int64
 	walledIn bool // it answers primaries, and can reach no replica
+	stolen   bool // it gives up no seat
 }
 
 // addWard enrols a spare at each of some hosts, which are named by their sites. The replicas are at a0, b1, c2, a3 and b4.
@@ -197,6 +198,9 @@ func (h *ward) spare(name string) *spare {
 func (s *spare) answer(c healing.Call) (_ healing.Answer, answers bool) {
 	if s.dead || s.move != nil && s.move.done || s.ward.closed {
 		return healing.Answer{}, false
+	}
+	if s.stolen {
+		c.Release = nil
 	}
 	a, _ := s.desk.Answer(s.Now(), c, s)
 	if a.Budget = s.budget; s.move != nil {

@@ -204,11 +204,14 @@ func TestHealingNeedsAQuorum(t *testing.T) {
 func TestHealingLendsNothingForASeatThatTheLogLacks(t *testing.T) {
 	t.Parallel()
 	healScript(t, "a5", func(w *World, h *ward) {
-		s := h.spares[0]
-		s.answer(healing.Call{Offer: &healing.Seat{Key: healing.Key{Replica: replicaName(3), Since: 7}, Index: 3, Spare: s.Name}})
+		s, key := h.spares[0], healing.Key{Replica: replicaName(3), Since: 7}
+		s.stolen, h.forged = true, map[healing.Key]bool{key: true}
+		s.answer(healing.Call{Offer: &healing.Seat{Key: key, Index: 3, Spare: s.Name}})
 		w.runFor(3 * time.Second)
 		w.expect(s.move.next.node == nil && !w.machines[3].leaving, "the spare had no copy")
-		s.lost = true
+		s.stolen = false
+		w.runFor(3 * time.Second)
+		w.expect(s.held == nil, "an honest spare was freed of that seat")
 	})
 }
 

@@ -13,6 +13,7 @@ type seatOracle struct {
 	sum     uint64 // of the directory that it last checked
 	stages  map[healing.Key]healing.Stage
 	vacated map[healing.Key]bool
+	forged  map[healing.Key]bool // the seats that a story has offered in a stolen spare's name
 	// placed has the host of each replica that a committed seat has moved.
 	placed map[int]string
 }
@@ -99,7 +100,7 @@ func (h *ward) couldRebuild(index int) bool {
 }
 
 func (h *ward) noteVacated(key healing.Key) {
-	if stage := h.stages[key]; key.Group == 0 && stage != healing.CalledOff {
+	if stage := h.stages[key]; key.Group == 0 && stage != healing.CalledOff && !h.forged[key] {
 		h.w.failf("a spare is told to delete its copy for the seat %+v, which is %q", key, stage)
 	}
 	h.vacated[key] = true
