@@ -52,6 +52,11 @@ func (s Succession) Lendable() (vsr.Op, bool) {
 	return min(s.n.applied.op, status.Synced), s.n.serving() && status.Whole || s.n.ended()
 }
 
+// Lend is [vsr.Replica.LendToCopy].
+func (s Succession) Lend(index int, after vsr.Op, checkpoint bool) {
+	s.n.vsr.LendToCopy(index, after, checkpoint)
+}
+
 // Inherit is [vsr.Replica.Inherit]. It also returns the op through which the log is synced and applied.
 func (s Succession) Inherit(entries []vsr.Entry) (head vsr.Header, done vsr.Op) {
 	n := s.n

@@ -6,6 +6,8 @@
   It also took the oldest records first, which its source was about to release. So it began a whole retained log behind.
 - **Fix:** No step waits to be level. Old records get the time that the new entries leave, so that step ends by the time that the source has replaced its log. New entries are copied only while the distance shrinks by a quarter with each pass.
   After a second checkpoint the node starts, writes its own, and copies the rest.
+- **Second cause:** A source kept nothing for a copy. In a group that retained almost no log, the entries after each checkpoint were gone before they were asked for, and 5 of 16 moves never ended.
+  A source now lends a copy its checkpoint and its log, as it does a backup, while its disk can spare the room. All 16 end, within 13 s: `TestAMoveEndsThoughItsGroupRetainsAlmostNoLog`. A source without that room is [still open](backup-chases-checkpoints.md).
 - **Found while fixing:** That node took its folder 1,300 bytes past a budget of 256 KiB, since nothing counted the summary. Spare segments and the reserve now make way for it.
 - **Test:** `TestAMoveEndsThoughItsLinkCarriesLittleMoreThanTheLogGrows`, and two planted bugs.
 
@@ -19,4 +21,4 @@
 
 The ratios are worked out from the first measured one. A link that carries less than the log grows could not keep a backup up to date either, so such a copy ends only when the writes ease.
 
-- **Cost:** The node starts sooner, so it fetches some entries that it used to find on its disk. A copy that turns between the two ends drops up to eight pieces each time.
+- **Cost:** The node starts sooner, so it fetches some entries that it used to find on its disk. A copy that turns between the two ends drops up to eight pieces each time. Released log can stay on a source until 30 s after a copy's last request.

@@ -77,6 +77,26 @@ func TestAMoveEndsThoughItsLinkCarriesLittleMoreThanTheLogGrows(t *testing.T) {
 	}
 }
 
+// The group writes more while a checkpoint crosses the link than it retains.
+func TestAMoveEndsThoughItsGroupRetainsAlmostNoLog(t *testing.T) {
+	t.Parallel()
+	for _, budget := range []int64{64 << 10, 256 << 10} {
+		p := planOf(3)
+		p.DiskBudget = budget
+		script(t, p, func(w *World, cast []*machine) {
+			stop := w.keepBusy(2048)
+			w.runFor(5 * time.Second)
+			v := w.startMove(cast[1])
+			v.next.following.distance = 27 * ms
+			for end := w.now + 40*time.Second; w.now < end && !v.done; w.runFor(10 * ms) {
+				w.expect(!cast[0].node.Status().Refusing, "no write was refused for the copy's sake")
+			}
+			w.expect(v.done, "it took over under load")
+			stop()
+		})
+	}
+}
+
 // The primary has the larger budget, so it trims its log later than the backups do. A dead backup says nothing of what it lacks.
 func TestAResizeEndsThoughOnlyThePrimaryHasWhatANewReplicaLacks(t *testing.T) {
 	t.Parallel()

@@ -140,6 +140,10 @@ func (f *following) dial(t *task, to *machine) (net.Conn, error) {
 	return c, nil
 }
 
+func (h moveHost) Lend(index int, after vsr.Op, checkpoint bool) {
+	h.m.node.Succession().Lend(index, after, checkpoint)
+}
+
 // A fedNode is a moving.Node.
 type fedNode struct {
 	replica.Succession

@@ -39,6 +39,8 @@ type Replica interface {
 	StepDown(aside time.Duration) error
 	// StepBack ends that time.
 	StepBack()
+	// Lend is that of replica.Succession.
+	Lend(index int, after vsr.Op, checkpoint bool)
 	// HearOffer is that of replica.Succession.
 	HearOffer(index int, offer lineup.Offer) error
 	// Withdraw is that of replica.Succession.
@@ -91,10 +93,23 @@ func (s *Source) Serve(ctx context.Context, conn io.ReadWriter, mover int) {
 			a.Refusal, steppedDown = err.Error(), steppedDown || errors.Is(err, errHandsOver)
 		}
 		a.ShutOut = s.Replica.IsShutOut(mover, r.Since)
+		s.lend(mover, &r, &a)
 		if out.Encode(&a) != nil {
 			return
 		}
 		next = r.following(&a)
+	}
+}
+
+// lend has the replica keep what follows a piece. Otherwise a group that retains little could release it first, at every try.
+func (s *Source) lend(mover int, r *request, a *answer) {
+	switch {
+	case a.ShutOut:
+		s.Replica.Lend(mover, 0, false)
+	case len(a.Chunk.Data) > 0:
+		s.Replica.Lend(mover, a.Chunk.Op, true)
+	case len(a.Entries) > 0:
+		s.Replica.Lend(mover, r.Op-1, false)
 	}
 }
 

@@ -60,8 +60,10 @@ func (s *stage) State() State {
 }
 
 func (*stage) IsShutOut(int, uint64) bool { return false }
-func (*stage) Len() int                   { return 2 }
-func (*stage) Address(_, _ int) string    { return "" }
+
+func (*stage) Lend(int, vsr.Op, bool)  {}
+func (*stage) Len() int                { return 2 }
+func (*stage) Address(_, _ int) string { return "" }
 
 // Learn is called with each answer.
 func (s *stage) Learn([]byte) ([]int, error) {

@@ -67,6 +67,10 @@ func (s *server) dialAsFollower(ctx context.Context, address string, check func(
 	return conn, nil
 }
 
+func (h host) Lend(index int, after vsr.Op, checkpoint bool) {
+	h.enter(func() { h.node.Succession().Lend(index, after, checkpoint) })
+}
+
 // fedNode is the node as its follower sees it.
 type fedNode struct{ *server }
 

@@ -16,13 +16,29 @@ type loan struct {
 	until time.Duration
 }
 
-// lend notes that a peer is fetching a checkpoint. The current one counts too, because under
-// load the one that would delete it can begin the moment that its successor is on disk.
+// lend notes that a peer is fetching a checkpoint.
 func (r *Replica) lend(peer int, op Op) {
 	r.retention.loans[peer] = loan{op, r.now + loanTimeouts*r.timeout()}
-	until := r.now + freshTimeouts*r.timeout()
 	r.retention.lentCopies[peer].renew(op, r.now+patientTimeouts*r.timeout())
-	if op >= r.saver.current {
+	r.holdCheckpoint(op)
+}
+
+// LendToCopy keeps the log after an op for a new machine, which will be the replica with
+// an index. It also keeps the checkpoint at that op, if that is what the machine is fetching.
+func (r *Replica) LendToCopy(index int, after Op, checkpoint bool) {
+	if !r.enter() || index < 0 || index >= MaxReplicas {
+		return
+	}
+	r.retention.loans[MaxReplicas+index] = loan{after, r.now + loanTimeouts*r.timeout()}
+	if checkpoint {
+		r.holdCheckpoint(after)
+	}
+}
+
+// holdCheckpoint puts off the checkpoint that would delete one which is being fetched. The current
+// one counts too, because under load that can begin the moment that its successor is on disk.
+func (r *Replica) holdCheckpoint(op Op) {
+	if until := r.now + freshTimeouts*r.timeout(); op >= r.saver.current {
 		r.saver.currentLent = until
 	} else {
 		r.saver.olderLent = until
@@ -48,10 +64,10 @@ func (t *retention) followLoans(peers []peer, current Op, now, timeout time.Dura
 }
 
 // lentFrom returns the first op that is kept for a peer, if the disk can spare the room.
-func (t *retention) lentFrom(spare bool) Op {
+func (t *retention) lentFrom(spare bool, now time.Duration) Op {
 	from := Op(math.MaxUint64)
 	for _, l := range t.loans {
-		if l.after > 0 && spare {
+		if l.after > 0 && spare && now < l.until {
 			from = min(from, l.after+1)
 		}
 	}

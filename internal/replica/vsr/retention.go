@@ -22,7 +22,7 @@ type retention struct {
 	trimmed  Op
 	trimming bool
 	stub     stub
-	loans    [MaxReplicas]loan
+	loans    [2 * MaxReplicas]loan // to the peers, and then to new machines
 
 	lentCopies [MaxReplicas]lentCopy
 }
@@ -35,6 +35,9 @@ func (r *Replica) keep() Op { return max(r.meta.Keep, r.retention.released) }
 func (r *Replica) release() {
 	t := &r.retention
 	r.locateFloor()
+	if r.succession.keepsLog {
+		clear(t.loans[MaxReplicas:]) // the new machines have come to the fork
+	}
 	t.followLoans(r.peers[:r.cfg.Replicas], r.saver.current, r.now, r.timeout())
 	if r.now >= t.due || r.roomless() {
 		t.due = r.now + 4*r.cfg.Suspect // each change costs a sync
@@ -45,7 +48,7 @@ func (r *Replica) release() {
 	}
 	r.examineStub()
 	unneeded := max(min(t.released, r.writer.saved.Keep), t.stub.releasedBefore)
-	if before := min(unneeded, r.saver.previous+1, t.lentFrom(r.room.Spare)); before > t.trimmed && !t.trimming {
+	if before := min(unneeded, r.saver.previous+1, t.lentFrom(r.room.Spare, r.now)); before > t.trimmed && !t.trimming {
 		t.trimming = true
 		r.run(LaneBulk, "trim the log", func() error { return r.disk.Trim(before) },
 			func() { t.trimming, t.trimmed = false, before }, nil)
