@@ -35,7 +35,7 @@ func (n *Node) watchDisk() {
 	n.disk.Expect(b.expected)
 	b.Read(budget.Reading{
 		Budget: n.config.DiskBudget, Used: n.disk.Used() + n.reads.Stats().IndexBytes,
-		Checkpoints: n.disk.Checkpoints(), Unstored: n.vsr.Unstored(), Reserve: n.disk.Reserve(),
+		Checkpoints: n.disk.Checkpoints(), Unstored: n.vsr.Unstored(), Reserve: n.disk.Reserve(), Steps: n.applied.stepBytes,
 	})
 	if check, due := b.BeginCheck(now); due {
 		n.checkDisk(check)
@@ -67,10 +67,11 @@ func (n *Node) watchDisk() {
 }
 
 // backupRoom lets a backup of a full cluster pass its budget for a reader that waits for it, since that reader may be
-// the one that holds the log. Such a cluster logs little.
+// the one that holds the log. Such a cluster logs little. Where that cannot be, the backup fetches a checkpoint.
 func (n *Node) backupRoom() vsr.Room {
 	room, more := n.budget.BackupRoom(), budget.Reserve(n.config.DiskBudget)/8
-	if room.Left < more && n.applied.Full && !n.budget.Cramped() && n.reads.WaitsForLog() {
+	room.Awaited = room.Left < more && n.reads.WaitsForLog()
+	if room.Awaited && n.applied.Full && !n.budget.Cramped() {
 		room.Left = more
 	}
 	return room
@@ -80,16 +81,23 @@ func (n *Node) checkDisk(c budget.Check) {
 	var free int64
 	var err error
 	c.Budget -= min(n.reads.Stats().IndexBytes, c.Budget/2) // the store does not count the index's files
-	dispensable := n.vsr.OthersHoldTheLog()
+	dispensable, inTheWay, gaveUp := n.vsr.OthersHoldTheLog(), n.budget.Cramped() && n.vsr.NeedsUnreadableSpace(), false
 	n.host.Spawn(func() {
 		// A disk that fails here fails the next append.
 		if dispensable {
 			_ = n.disk.PresumeReplaced(c.Budget, c.WantFree)
 		}
+		if inTheWay {
+			gaveUp, _ = n.disk.GiveUpUnreadable()
+		}
 		_ = n.disk.MakeRoom(c.Budget, c.WantFree)
 		_ = n.disk.HoldReserve(c.Pieces, c.PieceSize)
 		free, err = n.disk.Free()
-	}, func() { n.budget.EndCheck(free, err) })
+	}, func() {
+		if n.budget.EndCheck(free, err); gaveUp {
+			n.vsr.GaveUpUnreadable()
+		}
+	})
 }
 
 // watchCluster decides, on the primary, whether the cluster is full and whether any writes are refused.
@@ -107,7 +115,7 @@ func (n *Node) watchCluster() {
 	// Records that have been read must not keep anybody from writing, nor a backup from holding the log.
 	// A full disk keeps none by itself. Otherwise the limit goes with the disk budget, which an operator may have changed.
 	limits := n.config.Limits
-	limits.KeepBytes = t.backups.bytesToKeep(limits.KeepBytes, n.budget.Spare())
+	limits.KeepBytes = n.keptBesideSteps(t.backups.bytesToKeep(limits.KeepBytes, n.budget.Spare()))
 	if t.refusing || n.health.ReleaseWouldMakeRoom() {
 		limits.KeepBytes = 0
 	}
@@ -163,9 +171,15 @@ func (n *Node) standing(more int64) budget.Standing {
 	}
 	backups := n.health.QuorumDisk()
 	s.Overdraft, s.Leeway = max(s.Overdraft, backups.Overdraft+float64(more)/float64(s.Reserve)), max(s.Leeway, backups.Leeway)
-	if !b.Full() {
+	used := s.Overdraft
+	if b.Full() {
+		s.Overdraft = max(used, b.Space(more+b.Aside()).Overdraft)
+	} else {
 		// Beats come late. So a primary that has room takes its backups to have begun a reserve like its own when the cluster became full.
-		s.Overdraft = max(s.Overdraft, float64(b.Used+b.Unstored+more-b.usedWhenFull)/float64(s.Reserve))
+		s.Overdraft = max(used, float64(b.Used+b.Unstored+more-b.usedWhenFull)/float64(s.Reserve))
+	}
+	if b.Steps > 0 {
+		s.Aside = s.Overdraft - used
 	}
 	return s
 }

@@ -5,13 +5,12 @@ import (
 	"slices"
 	"testing"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // See journal/bugs/small-commits-never-drained-full-disk.md.
 func TestAwaitedCommitsOfRecordsSmallerThanACommitKeepTheLogWithinItsBudget(t *testing.T) {
-	knownbug.Expect(t, commitEmptyRecordsInTurn(t, "audit", "fraud", "forecast"))
+	expect(t, "the outcome", commitEmptyRecordsInTurn(t, "audit", "fraud", "forecast"), nil)
 }
 
 func TestTwoConsumersThatCommitEachEmptyRecordInTurnKeepTheLogWithinItsBudget(t *testing.T) {

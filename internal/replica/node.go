@@ -47,6 +47,8 @@ type Disk interface {
 	MakeRoom(budget, wantFree int64) error
 	// PresumeReplaced lets MakeRoom delete unreadable segments that have only probably been fetched again.
 	PresumeReplaced(budget, wantFree int64) error
+	// GiveUpUnreadable deletes one that has not.
+	GiveUpUnreadable() (deleted bool, _ error)
 	// HoldReserve allocates so many pieces of a size, or as many as there is space for.
 	HoldReserve(pieces int, size int64) error
 	// Economize says, without waiting, whether saving space is worth more time.
@@ -170,6 +172,7 @@ type Counts struct {
 // New returns a node that starts from what its disk held. Check Err.
 func New(config Config, host Host, disk Disk, found vsr.Recovered) *Node {
 	n := &Node{config: config.withDefaults(), host: host, disk: disk, machine: machine{broker: broker.New(), witness: config.Witness}}
+	n.machine.steps.budget = n.config.DiskBudget
 	if config.Elapsed == nil {
 		n.config.Elapsed = host.Now
 	}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -69,7 +70,71 @@ func TestAGatewayReadsItsBacklogAtQoS2OnAFullFileSystem(t *testing.T) {
 
 func TestAGatewayReadsEmptyCommandsAtQoS2OnAFullFileSystem(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, readAtQoS2(t, "v", 0, 30))
+	expect(t, "the outcome", readAtQoS2(t, "v", 0, 30), nil)
+}
+
+// Other writers take whatever room the gateway's reading makes.
+func TestAGatewayReadsAWholeDiskOfEmptyCommandsAtQoS2BesideOtherWriters(t *testing.T) {
+	t.Parallel()
+	l, billing := stoppedConsumer(t, tinyBudget, tinyBudget*7/8)
+	l.readEmptyCommands(t, billing, math.MaxInt, func() {})
+}
+
+func TestAGatewayReadsEmptyCommandsAtQoS2ThoughAnotherProgramFillsTheFileSystem(t *testing.T) {
+	t.Parallel()
+	l, billing := stoppedConsumer(t, tinyBudget, 4*tinyBudget)
+	l.readEmptyCommands(t, billing, 14_000, func() { l.crowd(0, 0, 1, 2) })
+}
+
+// readEmptyCommands sends a gateway so many, or as many as are taken, and has it read them all after an event.
+func (l *link) readEmptyCommands(t *testing.T, billing follower, most int, event func()) {
+	valve := follower{name: "valve", prefix: "v", gateway: true}
+	expect(t, "its open", valve.do(l, wire.PositionOpen, 0), wire.OK)
+	var commits []wire.Commit
+	for request := wire.RequestNum(1); len(commits) < most; request += 16 {
+		commands := submitOf("control", request, 0, slices.Repeat([]string{"v"}, 16)...)
+		if commands.Priority = true; l.outcome(l.settle(commands)) != wire.Applied {
+			break
+		}
+		for i := range wire.Commit(16) {
+			commits = append(commits, l.node.Status().Number-15+i)
+		}
+		l.pass(2 * TickInterval)
+	}
+	event()
+	revises, written := valve.connectAtQoS2(l), 0
+	for read, refused := 0, 0; read < len(commits); l.pass(TickInterval) {
+		if sent := revises(); sent && revises() && valve.do(l, wire.PositionAdvance, commits[read]) == wire.OK {
+			read++
+		} else if l.pass(time.Second); refused == 30 {
+			t.Fatalf("it has stalled after %d of %d commands, at %+v", read, len(commits), l.node.Status().Room)
+		} else {
+			refused++
+		}
+		if read%50 == 0 && l.write(fmt.Sprint("meter-", written), 1, tinyBudget/200) == wire.Applied {
+			written++
+			billing.do(l, wire.PositionAdvance, l.node.Status().Number)
+		}
+	}
+	billing.do(l, wire.PositionAdvance, l.node.Status().Number)
+	l.expectRoom(t)
+}
+
+// Until its command is kept, the gateway holds a log of records that are as small as those.
+func TestOneUnreadCommandAmongSmallRecordsHasNoWriteRefused(t *testing.T) {
+	t.Parallel()
+	l, billing := stoppedConsumer(t, tinyBudget, 0)
+	l.issue(follower{name: "valve", prefix: "v", gateway: true})
+	for request := wire.RequestNum(1); request < 60_000; request += 16 {
+		topics := slices.Repeat([]string{"t/"}, 16)
+		if request%20_000 == 1 {
+			topics[0] = "v"
+		}
+		expect(t, "the writes", l.outcome(l.settle(submitOf("meter", request, 0, topics...))), wire.Applied)
+		if l.pass(TickInterval); request%160 == 1 {
+			billing.do(l, wire.PositionAdvance, l.node.Status().Number)
+		}
+	}
 }
 
 // readAtQoS2 returns an error if the gateway stalls before the disk has room. Its commands take about so many percent of the budget.
@@ -127,22 +192,18 @@ func (f follower) connectAtQoS2(l *link) (revises func() bool) {
 	}
 }
 
-// The reserve always keeps two pieces, and the ends of the log's files are not counted.
 func TestAFolderStaysWithinAVerySmallBudgetWhileAConsumerCommits(t *testing.T) {
 	b := newTinyBacklog(t, 0)
 	b.useReserve(priorityShare)
-	var shown error
-	for i := wire.Commit(0); i < tinyRecords && shown == nil; i++ {
+	for i := range wire.Commit(tinyRecords) {
 		b.billing.do(b.link, wire.PositionAdvance, b.first+i)
 		b.pass(TickInterval)
 		d := b.disks[b.backup(0)]
 		d.fs.SetCapacity(1 << 40)
 		if free, _ := d.fs.Free(); 1<<40-free > tinyBudget {
-			held := 1<<40 - free
-			shown = fmt.Errorf("the folder holds %d bytes of %d", held, tinyBudget)
+			t.Fatalf("the folder holds %d bytes of %d", 1<<40-free, tinyBudget)
 		}
 	}
-	knownbug.Expect(t, shown)
 }
 
 // The reader may be the one that holds the log, and may have named this replica.
@@ -151,11 +212,7 @@ func TestABackupWithoutRoomCatchesUpForAReaderOfAFullDisk(t *testing.T) {
 }
 
 func TestABackupWithAFullFileSystemServesAReaderOfAFullDisk(t *testing.T) {
-	var shown error
-	if result := readAtFullBackup(t, func(l *link, backup int) { l.disks[backup].free = 0 }); result != wire.OK {
-		shown = fmt.Errorf("the read was answered %v", result)
-	}
-	knownbug.Expect(t, shown)
+	expect(t, "the read", readAtFullBackup(t, func(l *link, backup int) { l.disks[backup].free = 0 }), wire.OK)
 }
 
 // readAtFullBackup fills the disks, leaves one backup no room at all, and reads the end of the log there.

@@ -23,6 +23,9 @@ Each connection of that gateway ended with "no session was made in 20s".
 
 **Second fix.** So a broadcast to more gateways than that, which had yet to subscribe, needed an operator. While gateways' records hold the log, one that catches up now passes its turn on: all of it while the file systems have room, and otherwise what it has not spent. In `TestAFleetThatHasYetToSubscribeDrainsAFullDisk` 750 gateways then free the disk, where 625 of 900 were still shut out after 20 s. Their steps may take the log past its budget until it is trimmed.
 
+**Still open.** If reading frees nothing, because a topic without readers holds the log, the turns are all there is. In `TestAFleetGetsIntoAFullDiskThatATopicWithoutReadersHolds`, 900 gateways need several hundred bytes each, and 28% of the reserve is left: about 130 bytes each.
+So no rule of admission gets them in within the budget. [Setting that room aside](../setting-aside-readers-steps.md#not-for-a-fleets-first-steps) was not built.
+
 **Test.** `TestAnMQTTGatewayWhoseHeldRecordsAreKeptFreesAFullDisk` in the simulator, `internal/replica/backlog_test.go`, and two planted bugs. With the fix applied to `77a20f4f`, the seed runs alike until the gateway is let in, and passes.
 
 **Cost.** No format change. On a full disk, each command with which a consumer begins looks at all consumers' positions.

@@ -30,7 +30,7 @@ It also found that a replica with provisional damage on a full file system never
 
 An idle replica whose checkpoint had been unreadable was not whole until the next write, which a model found by reading the code. A clean pass now ends that: `TestAnIdleReplicaIsWholeOnceItsCheckpointCanBeReadAgain`. It may explain one run with intermittent errors in which `status --wait` failed, and which did not recur in 32 more.
 
-**Cost.** An unreadable segment is no longer deleted to make room for its replacement. The budget excuses one such segment, but a full file system does not.
+**Cost.** An unreadable segment is no longer deleted to make room for its replacement. The budget excuses one such segment. For a full file system, see [a later fix](a-full-file-system-kept-unreadable-segments.md).
 
 **Tests.** `retry_test.go` and `TestAMendedStretchDoesNotPassForTheEndOfTheLog` in `internal/replica/store`, `TestAClusterComesBackOnceItsStorageCanBeReadAgain`, the simulator's theme `read-errors`, and `UNREADABLE` in the Spin model.
 `TestReadErrorsAtAStartChangeNoFile` replaces a test that required the stop.

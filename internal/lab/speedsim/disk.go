@@ -272,6 +272,8 @@ func (d *disk) MakeRoom(int64, int64) error { return nil }
 
 func (d *disk) PresumeReplaced(int64, int64) error { return nil }
 
+func (d *disk) GiveUpUnreadable() (bool, error) { return false, nil }
+
 func (d *disk) HoldReserve(int, int64) error { return nil }
 
 func (d *disk) Economize(bool) {}

@@ -169,7 +169,7 @@ func (s *Store) write(w *segmentWriter, entries []vsr.Entry, synced func(*vsr.En
 	var ahead int64
 	w.usual += (w.end() - start - w.usual) / 16
 	if max(w.end()-start, w.usual) <= smallAppend {
-		ahead = s.zerosAhead()
+		ahead = min(s.zerosAhead(), max(0, s.opts.SegmentSize-w.end())) // no entry would overwrite those beyond
 	}
 	if w.allocated > 0 {
 		ahead = min(ahead, max(0, w.allocated-roundUp(w.end(), w.block)))

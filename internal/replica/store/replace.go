@@ -50,6 +50,18 @@ func (s *Store) PresumeReplaced(budget, wantFree int64) error {
 	return nil
 }
 
+// GiveUpUnreadable deletes the oldest segment whose read errors may hide a wanted entry, before that has been fetched again.
+// It is for a file system that has no space for both, and only while a quorum of other replicas have the whole log.
+func (s *Store) GiveUpUnreadable() (deleted bool, _ error) {
+	err := s.dropSegments(func(seg *segment) bool {
+		if !deleted && !s.Provisional() && s.mayHide(seg) {
+			deleted, seg.givenUp, seg.spoilt = true, true, true
+		}
+		return seg.givenUp
+	})
+	return deleted, err
+}
+
 // evacuate copies the remaining entries out of the segments that read errors have mostly emptied, so that dropDead can delete those.
 func (s *Store) evacuate() error {
 	for _, r := range s.remnants() {

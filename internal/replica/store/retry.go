@@ -14,7 +14,7 @@ import (
 
 // mayHide reports whether read errors in a segment may be the cause of a hole in the log that is still wanted. It needs Store.mu.
 func (s *Store) mayHide(seg *segment) bool {
-	if !s.refusals.has(seg.name) {
+	if seg.givenUp || !s.refusals.has(seg.name) {
 		return false
 	}
 	_, _, found := s.index.hole(s.trimmed, min(max(seg.last, seg.mayReach), s.head.Op))

@@ -36,8 +36,8 @@ func (s *Store) MakeRoom(budget, wantFree int64) error {
 			withThird -= s.scratchSize
 		}
 		crowds := withThird > budget-budget/9
-		if size < s.opts.SegmentSize { // the log is freed in larger steps, so one that exists may stay
-			crowds = s.scratchSize == 0 && withThird > budget
+		if size < s.opts.SegmentSize { // the log is freed in larger steps, so one that exists may stay until half of the last tenth is used
+			crowds = withThird > budget && (s.scratchSize == 0 || s.inFiles(usage) > budget+budget/18)
 		}
 		s.lean = free < wantFree || crowds || (keptCheckpoints+1)*size > budget/leanShare
 		s.mu.Unlock()

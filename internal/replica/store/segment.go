@@ -44,6 +44,7 @@ type segment struct {
 
 	unreadableEnd int64  // of the last block that Open could not read, or 0
 	mayReach      vsr.Op // if that hid the segment's end: the last op that it may have for a hole
+	givenUp       bool   // its space is needed for its replacement
 	looked        bool   // found is up to date, but for the blocks that Store.refusals has
 
 	cut   bool // its file ends at cutAt, or soon will

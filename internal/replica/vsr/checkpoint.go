@@ -101,7 +101,8 @@ func (r *Replica) Reclaim(floor wire.Commit) {
 // One that has no room needs the newest floor, however little log has raised it, and can store little log after it.
 func (r *Replica) refreshing(peer int) bool {
 	s := &r.saver
-	s.wanted = s.wanted || !s.promised && r.peers[peer].Roomless && (r.applier.floor > s.floor || s.owed > s.size) && r.applier.started > s.current
+	stale := r.applier.floor > s.floor || s.owed > s.size || s.current <= r.peers[peer].Commit
+	s.wanted = s.wanted || !s.promised && r.peers[peer].Roomless && stale && r.applier.started > s.current
 	if s.promised {
 		s.promised, s.freshUntil = false, r.now+freshTimeouts*r.timeout()
 	}

@@ -12,6 +12,7 @@ type repair struct {
 	misses                       int  // answers in a row without the entry
 	source                       int  // the peer that last sent any
 	history                      bool // a checkpoint was received, and holes have remained ever since
+	replaces                     bool // likewise, unreadable entries were deleted to make space
 }
 
 // hole returns the first run of entries that the replica needs, lacks and can hope to fetch.
@@ -51,7 +52,7 @@ func (r *Replica) mendHistory() {
 		m.from, m.misses = first, 0
 	}
 	if !found {
-		m.history, m.window = m.history && m.filling != 0, window[Entry]{}
+		m.history, m.replaces, m.window = m.history && m.filling != 0, false, window[Entry]{}
 		return
 	}
 	if first >= r.unapplied() && m.misses >= 2*r.cfg.Replicas && r.releasedByPeer(first) && !r.transfer.active {
@@ -125,7 +126,7 @@ func (r *Replica) onRepair(from int, f *Fetched) {
 // fillFrom stores the stashed entries that begin a hole.
 func (r *Replica) fillFrom(first Op) {
 	m := &r.repair
-	entries, _ := m.window.take(uint64(first), r.room.fillLimit(r.cfg.ChunkBytes))
+	entries, _ := m.window.take(uint64(first), r.fillLimit())
 	if len(entries) == 0 {
 		return
 	}

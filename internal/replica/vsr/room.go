@@ -8,7 +8,8 @@ import "time"
 // Even one that commits need takes nothing that its file system has no space for.
 //
 // It cannot learn of a release from entries that it does not take. So when the primary's floor
-// has risen it fetches a checkpoint, trims by that state's floor, and then catches up.
+// has risen it fetches a checkpoint, trims by that state's floor, and then catches up. It does the same for a reader
+// that waits for its state: the reader may be the one that holds the log, and its records are among those that the backup has.
 const (
 	// neededTimeouts without a commit show that the others cannot, whatever their beats say.
 	neededTimeouts = 4
@@ -26,6 +27,8 @@ type Room struct {
 	Margin int64
 	// Spare says that the disk can keep what a peer needs in order to catch up, and still refuse no write.
 	Spare bool
+	// Awaited says that a reader waits for a later state than this replica's.
+	Awaited bool
 }
 
 type room struct {
@@ -115,11 +118,11 @@ func (m *room) holdsUpCommits(now, timeout time.Duration) bool {
 func (r *Replica) hasMoreRoom(i int) bool { return !r.peers[i].Roomless || r.health.Roomier(i) }
 
 // fillLimit returns about how many bytes of old entries to store at once.
-func (m *room) fillLimit(chunk int) int {
-	if !m.known {
-		return chunk
+func (r *Replica) fillLimit() int {
+	if !r.room.known || r.repair.replaces {
+		return r.cfg.ChunkBytes
 	}
-	return int(max(1, min(m.Left, int64(chunk))))
+	return int(max(1, min(r.room.Left, int64(r.cfg.ChunkBytes))))
 }
 
 // waitsForRoom reports whether this is a backup that takes no entries for lack of room.
@@ -149,6 +152,9 @@ func (r *Replica) historyWaitsForRoom() bool {
 	if next := r.repair.window.first(); next != nil && !r.room.fitsOld(next.size) && (r.repair.history || !r.member()) {
 		return true
 	}
+	if r.repair.replaces {
+		return false
+	}
 	if !r.member() {
 		return r.standsAside()
 	}
@@ -156,17 +162,17 @@ func (r *Replica) historyWaitsForRoom() bool {
 	return r.repair.history && r.roomless() && primary != nil && r.hasMoreRoom(r.cfg.primaryOf(r.meta.View))
 }
 
-// seekRoom fetches a checkpoint if its floor may let this replica trim its log.
+// seekRoom fetches a checkpoint if its floor may let this replica trim its log, or if a reader waits for it.
 func (r *Replica) seekRoom() {
 	m, primary := &r.room, r.primaryBeat()
-	if primary == nil || primary.Keep <= r.keep() || r.transfer.busy {
+	if primary == nil || primary.Keep <= r.keep() && !m.Awaited || r.transfer.busy {
 		return
 	}
 	pause := roomTimeouts * r.timeout()
-	if m.came && primary.Keep == m.keep {
+	if m.came && primary.Keep == m.keep && !m.Awaited {
 		pause = sameFloorTimeouts * r.timeout()
 	}
-	if m.keep == 0 || r.now-m.asked >= pause {
+	if m.asked == 0 || r.now-m.asked >= pause {
 		m.keep, m.asked, m.came = primary.Keep, r.now, false
 		r.startTransfer(r.timeout()) // by when the other backups have applied the release
 		r.transfer.optional = true

@@ -59,8 +59,7 @@ func (r *Replica) canBeReliedOn(i int) bool {
 	}
 	covers := func(other int) bool {
 		o := &r.peers[other]
-		return r.isStillWhole(other) && !o.LacksOld && !o.LacksNew && !o.Note.Unchecked &&
-			(other == i || o.Commit >= doubted || o.Head.Op >= doubted && o.Head.View >= p.Head.View)
+		return r.hasWholeLog(other) && (other == i || o.Commit >= doubted || o.Head.Op >= doubted && o.Head.View >= p.Head.View)
 	}
 	return r.isStillWhole(i) && r.cfg.count(covers) > 0
 }
@@ -76,6 +75,24 @@ func (r *Replica) isStillWhole(i int) bool {
 // They know which entries each of their segments has, and keep it until those very entries have been replaced.
 func (r *Replica) OthersHoldTheLog() bool {
 	return r.cfg.count(func(i int) bool { return r.canBeReliedOn(i) && r.peers[i].Member }) >= r.cfg.quorum()
+}
+
+// NeedsUnreadableSpace reports whether a hole cannot be mended for lack of room, and a quorum of
+// other replicas have no hole. What cannot be read may then go before it has been replaced.
+func (r *Replica) NeedsUnreadableSpace() bool {
+	if r.err != nil || r.repair.from == 0 || !r.historyWaitsForRoom() && r.room.fitsOld(0) {
+		return false
+	}
+	return r.cfg.count(func(i int) bool { return r.peers[i].Member && r.hasWholeLog(i) }) >= r.cfg.quorum()
+}
+
+// GaveUpUnreadable says that some has gone. Its replacement takes no more room, so only the file system limits that.
+func (r *Replica) GaveUpUnreadable() { r.repair.replaces = true }
+
+// hasWholeLog reports whether a peer's disk is still whole, has no hole, and has been checked.
+func (r *Replica) hasWholeLog(i int) bool {
+	p := &r.peers[i]
+	return r.isStillWhole(i) && !p.LacksOld && !p.LacksNew && !p.Note.Unchecked
 }
 
 func (t *retrier) postpone(cfg *Config, now time.Duration) {
