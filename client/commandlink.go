@@ -114,6 +114,7 @@ func (k *commandLink) turnTo(addr string) {
 }
 
 func (*commandLink) arriving() {}
+func (*commandLink) hedging()  {}
 
 // dialled sends the link's frames until it ends.
 func (k *commandLink) dialled(conn Conn) {

@@ -240,6 +240,15 @@ func (s *stream) dial(ctx context.Context, transport Transport, addr string) {
 	}
 }
 
+func (s *stream) hedging() {
+	c := s.consumer
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s.current() {
+		c.merge.Core(s.group).Hedging(c.now(), s.track)
+	}
+}
+
 func (s *stream) turnTo(addr string) {
 	c := s.consumer
 	c.mu.Lock()

@@ -76,3 +76,39 @@ func TestAfterAnOutageAFrozenEdgeCostsAConsumerOrACommanderOnlySeconds(t *testin
 func TestAfterAllEdgesWereSilentAFrozenOneCostsACommanderOnlySeconds(t *testing.T) {
 	check(t, waitsAtFrozenEdge(t, true, false))
 }
+
+// A farEdge is a Transport on which the first two edges to be dialled are frozen, and the third needs a while for its handshake.
+type farEdge struct {
+	handshake time.Duration
+	dials     atomic.Int32
+	outcome   chan error // of that handshake
+}
+
+func (f *farEdge) Dial(ctx context.Context, _ string, _ Receiver) (Conn, error) {
+	if f.dials.Add(1) == 3 {
+		select {
+		case <-time.After(f.handshake):
+		case <-ctx.Done():
+		}
+		f.outcome <- ctx.Err()
+	}
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestAnEdgeThatIsDialledAfterTwoFrozenOnesHasItsOwnTimeForAHandshake(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		f := &farEdge{handshake: 4500 * time.Millisecond, outcome: make(chan error, 1)}
+		c, err := NewConsumer(ConsumerConfig{Edges: []string{"a", "b", "c"}, Transport: f, Prefix: "commands/", OnTrouble: func(error) {}})
+		check(t, err)
+		defer func() { _ = c.Close() }()
+		c.bulk = false // a gateway's
+		began := time.Now()
+		go func() { _, _ = c.Next(ctx) }()
+		if err := <-f.outcome; err != nil || time.Since(began) > 9*time.Second {
+			t.Errorf("the handshake ended after %v, with %v", time.Since(began), err)
+		}
+	})
+}

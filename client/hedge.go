@@ -24,6 +24,8 @@ type hedge struct {
 type hedger interface {
 	Receiver
 	arrivalWatcher
+	// hedging says that a further edge is being dialled.
+	hedging()
 	turnTo(addr string)
 	dialled(Conn)
 }
@@ -39,7 +41,10 @@ func (h *hedge) run(ctx context.Context, transport Transport, addrs []string) {
 	if h.frugal {
 		stagger = silentHandshake
 	}
-	for _, addr := range addrs {
+	for i, addr := range addrs {
+		if i > 0 {
+			h.owner.hedging()
+		}
 		go (&bet{h, addr}).dial(ctx, transport)
 		select {
 		case <-time.After(stagger):

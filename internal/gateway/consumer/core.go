@@ -197,6 +197,12 @@ func (c *Core) Receive(now time.Duration, track int, frame wire.Frame) {
 // The host need call Poll after it only if it returns true.
 func (c *Core) Arriving(now time.Duration, track int) bool { return c.track(track).arriving(now) }
 
+// Hedging reports that a further edge is being dialled for a track's present connection. That edge gets its own time to greet.
+func (c *Core) Hedging(now time.Duration, track int) {
+	l := c.track(track)
+	l.greetingDue = max(l.greetingDue, now+patience)
+}
+
 // Flowed returns when part of an answer last arrived on a connection that reads, or 0.
 func (c *Core) Flowed() (last time.Duration) {
 	for _, l := range c.tracks {
