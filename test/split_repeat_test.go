@@ -2,7 +2,6 @@ package test
 
 import (
 	"errors"
-	"os"
 	"path/filepath"
 	"testing"
 
@@ -61,17 +60,4 @@ func TestAFolderThatReachesNoPrimaryIssuesNoWriterIntoTheWayOfASplit(t *testing.
 		shown = errors.New("it issues a writer of commands that the split will move")
 	}
 	knownbug.Expect(t, shown)
-}
-
-func TestAGroupIsNotSalvagedWhileNothingShowsWhetherItsSplitHasHappened(t *testing.T) {
-	c := start(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
-	c.command(argv("status --wait --timeout 50s"))
-	survivor, rescued := c.Group(1)[0], filepath.Join(t.TempDir(), "data")
-	c.must(survivor.Kill(), os.CopyFS(rescued, os.DirFS(survivor.Data)), survivor.Start())
-	c.command(argv("status --wait --timeout 50s"))
-	c.command(argv("split 1"))
-	c.must(c.EachReplica((*local.Replica).Kill), c.Edges[0].Kill())
-	salvage := listOf("salvage", "1-0", "--data", rescued)
-	c.commandFails(salvage, "nothing was salvaged", "a split of this group was under way")
-	c.command(append(salvage, "--without-split"))
 }

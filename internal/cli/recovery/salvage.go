@@ -15,6 +15,7 @@ import (
 	"corvale.example/harrowgate/internal/cli"
 	"corvale.example/harrowgate/internal/cli/clusterstatus"
 	"corvale.example/harrowgate/internal/cli/placement"
+	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/ops/salvage"
@@ -47,7 +48,7 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 	data := cmd.Flags().String("data", "", "that replica's data `folder` (default the one under --dir)")
 	out := cmd.Flags().String("out", "", "the new cluster's `folder`")
 	replace := cmd.Flags().Bool("replace-parent", false, "state that the new cluster replaces the old, which then stops if it comes back")
-	noSplit := cmd.Flags().Bool("without-split", false, "go on although no other group runs to say whether a split of this one has happened")
+	noSplit := cmd.Flags().Bool("without-split", false, "go on although a split of this group was under way, and nothing shows whether it has happened")
 	budget := placement.AddBudgetFlag(cmd, "the new replicas' disk budget (default the largest that the old ones are known to have had)")
 	olderAuthority, revoked := addOlderAuthorityFlag(cmd), addRevocationsFlags(cmd)
 	return cli.OnCluster(cli.Alone(cmd), func(ctx context.Context, op *cli.Operator, args []string) error {
@@ -88,6 +89,7 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 			survivor.Listeners = folders.Listeners(op.Cluster, running)
 		}
 		followSeats(op, survivor)
+		survivor.Splits = splitsKnown(ctx, op, status.Overview)
 		witnesses := witnessesOf(op, op.Cluster, survivor) // they have time limits of their own, and a salvage often outlasts --timeout
 		survivor.Seen, survivor.Leave = max(survivor.Seen, witnesses.read(cmd.Context())[op.Client.Group.Index]), witnesses.leaver(cmd.Context())
 		if op.SeveralGroups() {
@@ -140,6 +142,18 @@ func addRevocationsFlags(cmd *cobra.Command) *salvage.Replacement {
 	cmd.Flags().StringVar(&r.File, "revoked", "", "the newest sound revoked.bin of any replica or edge, as a `file`, if another is damaged or this one names an unknown cluster")
 	cmd.Flags().BoolVar(&r.None, "without-damaged-revocations", false, "go on although a revoked.bin is damaged and no sound one is left; a revoked credential may then work again")
 	return r
+}
+
+// splitsKnown asks the group's own replicas that still answer, and those of group 0, which logs every plan.
+func splitsKnown(ctx context.Context, op *cli.Operator, own admin.Overview) (known []admin.Splits) {
+	replicas := own.Replicas
+	if op.Client.Group.Index != 0 {
+		replicas = slices.Concat(replicas, op.Groups[0].Status(ctx).Replicas)
+	}
+	for _, r := range replicas {
+		known = append(known, r.Splits)
+	}
+	return known
 }
 
 func followSeats(op *cli.Operator, survivor salvage.Survivor) {

@@ -55,7 +55,7 @@ type Seam struct {
 	lacking  []broker.Name
 	// settles, if not 0, is the lineup of a split's child for which the group has kept its log. A log with a hole cannot be kept.
 	settles vsr.Lineup
-	// callsOff, if not 0, is the lineup of a split that the survivor planned and did not make. Its replicas are of the old history.
+	// callsOff, if not 0, is the lineup of a split that was planned, and is not known to have happened. Its replicas are of the old history.
 	callsOff vsr.Lineup
 	// enters, if not 0, is the first lineup of a split's child whose log ends at the fork. Only an entry of that one makes the log the child's.
 	enters vsr.Lineup

@@ -27,6 +27,8 @@ type memory struct {
 	lacking []config.ID
 	// reaches has that of each source but for those of logs that were proved old.
 	reaches []wire.Commit
+	// splits is the latest map in the files of the old cluster's present histories, or nil.
+	splits *wire.Map
 }
 
 // remembered merges the files in the replicas' folders, and the backup's. It leaves rehearsals out.
@@ -36,6 +38,9 @@ func (s source) remembered(group int) (m memory) {
 	add := func(names past.Names, of config.Cluster) {
 		if names.History == [16]byte{} { // version 0.5.0 and earlier did not say
 			names.History = of.ID
+		}
+		if known, err := wire.ReadMap(new(wire.NewCursor(names.Map))); err == nil && known.Version() > m.splits.Version() && slices.Contains(s.old.Histories(), config.ID(names.History)) {
+			m.splits = known
 		}
 		if !names.Doubted {
 			m.reaches = append(m.reaches, names.Reach())

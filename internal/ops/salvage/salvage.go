@@ -70,7 +70,7 @@ type Report struct {
 	Unreadable []Unreadable `json:"unreadable,omitempty"`
 	// ForeignNames lists the names.bin files that were left out, because they are another cluster's, such as a rehearsal's.
 	ForeignNames []string `json:"foreign_names,omitempty"`
-	// SplitCalledOff says that the survivor's log planned a split, and did not show that it had happened.
+	// SplitCalledOff says that a split of the group was planned, and that nothing showed it to have happened.
 	SplitCalledOff bool `json:"split_called_off,omitempty"`
 	// BeforeSplit says that the group came from a split, and that its data ends before that.
 	BeforeSplit bool `json:"before_split,omitempty"`
@@ -107,7 +107,8 @@ type Survivor struct {
 	Leave     func(Trace)     // as in Restore
 	Revoked   Replacement     // likewise
 	Lags      Lags            // of the other groups' primaries
-	// NoSplit is the operator's word that the split which the folder plans for the group has not happened.
+	Splits    []admin.Splits  // what the replicas that answer know of those
+	// NoSplit is the operator's word that a split which was planned for the group has not happened.
 	NoSplit bool
 }
 
@@ -117,11 +118,13 @@ func Run(old config.Cluster, survivor Survivor, dir string, replace bool) (succe
 	if _, err := os.Stat(survivor.Data); err != nil {
 		return successor, report, err
 	}
+	split := survivor.splitInDoubt(old)
 	old.Splitting = nil // its folders are of the old cluster
 	from, err := newSource(old, config.Cluster{Dir: dir}, nil, replace)
 	if err != nil {
 		return successor, report, err
 	}
+	from.split = split
 	from.place, from.data, from.seen[0], from.leave = survivor.Place, survivor.Data, survivor.Seen, survivor.Leave
 	if from.blocked, err = readBlocklists(from.replicaFolders(), survivor.Revoked); err != nil {
 		return successor, report, err
@@ -281,10 +284,6 @@ func (s source) stateReplacement(successor config.Cluster) error {
 	return folders.IssueOlderVisitors(successor, authority)
 }
 
-// A group that took the gateways of a finished split back would share them with that split's child.
-var errSplitUnknown = errors.New("nothing was salvaged, since a split of this group was under way, and no other group runs to say whether it has happened. " +
-	"Start the split's new replicas, the other groups and the edges, and run this again. If it has not happened, or its new replicas are lost too, give --without-split")
-
 // RunGroup is Run for one of several groups, which gets a new history and new folders within the cluster's own.
 // The other groups go on as they are, and have these names if any could say. If those are current, no others are wanted.
 func RunGroup(c *config.Cluster, survivor Survivor, names []broker.Name, current bool) (report Report, err error) {
@@ -296,7 +295,7 @@ func RunGroup(c *config.Cluster, survivor Survivor, names []broker.Name, current
 	if err = errors.Join(err, survivor.Lags.Check()); err != nil {
 		return report, err
 	}
-	from.lags = survivor.Lags
+	from.lags, from.split = survivor.Lags, survivor.splitInDoubt(*c)
 	from.place, from.data, from.seen[group.Index], from.leave = survivor.Place, survivor.Data, survivor.Seen, survivor.Leave
 	if from.blocked, err = readBlocklists(from.replicaFolders(), survivor.Revoked); err != nil {
 		return report, err
@@ -309,9 +308,6 @@ func RunGroup(c *config.Cluster, survivor Survivor, names []broker.Name, current
 	fill := func(next config.Cluster) (err error) {
 		if report, err = from.fill(next, *c, withNames); err != nil {
 			return err
-		}
-		if planned := c.Splitting; planned != nil && planned.Parent == group.Index && len(survivor.Lags) == 0 && !survivor.NoSplit {
-			return errSplitUnknown
 		}
 		report.Unserved = unserved(c.Map(), group.Index, from.kin.salvagesOf(group.Index), report.Last)
 		if err := registry.Of(*c).RecordSalvage(registry.Salvage{Group: group.Index, First: report.Began, Shared: report.Through}); err != nil {
@@ -344,8 +340,9 @@ type source struct {
 	seen     Trace          // what the backup, a running node or the Witnesses know
 	leave    func(Trace)    // tells the Witnesses
 	lags     Lags           // of the nodes that will go on running
-	replace  bool           // it is no rehearsal
-	trial    bool           // no client will use the successor, so later ones need not know of it
+	split    splitInDoubt
+	replace  bool // it is no rehearsal
+	trial    bool // no client will use the successor, so later ones need not know of it
 }
 
 // fill makes the data folders of the survivor's group in a successor, with the revocations that a folder has recorded.
@@ -358,11 +355,14 @@ func (s source) fill(successor, recorder config.Cluster, amend func(*Seam)) (rep
 	}
 	defer lock.Close()
 	group, _ := old.Seat(place)
+	if later := s.remembered(group.Index).splits; later.Version() > old.Map().Version() {
+		return report, LaterMapError{later}
+	}
 	seam, found, err := s.seam(successor, recorder, group.Index, registry.RegisterMark{})
 	if err != nil {
 		return report, err
 	}
-	if seam.Stores = openStore; amend != nil {
+	if seam.Stores, seam.callsOff = openStore, s.split.lineup; amend != nil {
 		amend(&seam)
 	}
 	// Opening a folder changes it, so a copy is opened.
@@ -373,6 +373,9 @@ func (s source) fill(successor, recorder config.Cluster, amend func(*Seam)) (rep
 	}
 	if report, err = carryOver(scratch, datadir.Identity(old, place), successor, place, seam); err != nil {
 		return report, fmt.Errorf("salvage from %s: %w", data, err)
+	}
+	if report.SplitCalledOff && !s.split.denied { // only now, since the survivor may know that it has happened
+		return report, errSplitUnknown
 	}
 	report.Unheld, report.Unread, report.Unreadable = found.Unheld, found.Unread, slices.Concat(unreadable, found.Unreadable)
 	report.Damaged, report.ForeignNames = report.Damaged || len(unreadable) > 0, found.ForeignNames

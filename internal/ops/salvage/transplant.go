@@ -111,7 +111,7 @@ func graft(source *store.Store, found vsr.Recovered, target *store.Store, state 
 	if lineups := state.Lineups(); (crosses || seam.patch != nil) && lineups.Branched() {
 		seam.settles = lineups.Next.Number
 	} else if lineups.Next.Splits && !lineups.Branched() && state.Splits().Map.Version() == seam.Map.Version() {
-		seam.callsOff = lineups.Next.Number
+		seam.callsOff = max(seam.callsOff, lineups.Next.Number)
 	}
 	if lineups, splits := state.Lineups(), state.Splits(); seam.Group != 0 && splits.Newborn(&lineups) == seam.Group && lineups.Branch.Op == found.Head.Op {
 		seam.enters = lineups.Next.Number
@@ -206,7 +206,7 @@ func (s Seam) leavesAtFork(state *broker.Broker, e *vsr.Entry) bool {
 // errLogEnds stops a scan.
 var errLogEnds = errors.New("no later entry is wanted")
 
-// A LaterMapError says that the data has a committed split, which the cluster's folder and its running nodes do not know of.
+// A LaterMapError says that the data, or a names.bin, has a committed split, which the cluster's folder and its running nodes do not know of.
 type LaterMapError struct{ Map *wire.Map }
 
 func (e LaterMapError) Error() string {

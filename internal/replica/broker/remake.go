@@ -32,7 +32,7 @@ func decodeRemake(cmd *wire.Command) (n Name, whole bool) {
 	return n, whole && !c.Short()
 }
 
-// A Naming changes whenever a replica has cause to look at the Names or the directory again.
+// A Naming changes whenever a replica has cause to look at the Names, the directory or the splits again.
 type Naming struct {
 	Sum    uint64
 	Unsure bool // the log may have lost some
@@ -41,5 +41,5 @@ type Naming struct {
 // Naming returns the present one.
 func (b *Broker) Naming() Naming {
 	sum, unsure := b.topicLog.NamesSum()
-	return Naming{sum + b.directory.Sum(), unsure}
+	return Naming{sum + b.directory.Sum() + uint64(b.splits.Map.Version()), unsure}
 }

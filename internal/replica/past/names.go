@@ -45,6 +45,9 @@ type Names struct {
 	// Rehearsal says that the history is one's, so no other takes its consumers.
 	Rehearsal bool
 
+	// Map is the encoded wire.Map, if the log knew of a split. A salvage of older data must not give the moved gateways back.
+	Map []byte
+
 	// Unfinished has a Partial list for each later history whose restore was never seen to finish. The rest stays as it was, for that finish.
 	Unfinished []Names
 	// Partial says that List has only the names that its history added to the restored log. So it shows nothing of any lost time.
@@ -183,7 +186,10 @@ func (n Names) After(saved Names) (_ Names, due bool) {
 	if saved.History != n.History && saved.History != [16]byte{} {
 		return n, true // another history's numbers say nothing of which is newer
 	}
-	if !n.equals(saved) || len(saved.Unfinished) > 0 {
+	if len(n.Map) < len(saved.Map) { // a split is never undone
+		n.Map = saved.Map
+	}
+	if !n.equals(saved) || len(n.Map) > len(saved.Map) || len(saved.Unfinished) > 0 {
 		return n, n.Commit >= saved.Commit // an earlier version saved the same names without their filters
 	}
 	n.Commit = saved.Commit // a backup copies them again only if that changes

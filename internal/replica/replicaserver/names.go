@@ -129,6 +129,9 @@ func (s *server) unsavedNames() (next past.Names, due bool) {
 		if due = !state.Naming().Unsure || lineage.Unfinished && lineage.History.Began != 0 && lineage.PutBack.Seen == 0; due {
 			next.List, next.Commit = state.Names()
 			next.Facts, next.Skips = state.Shared().Directory.Facts(), state.Skips()
+			if m := state.Splits().Map; m.Version() > 0 {
+				next.Map = m.Append(nil)
+			}
 			for _, f := range next.Facts {
 				next.Commit = max(next.Commit, f.Commit)
 			}
