@@ -77,3 +77,8 @@ Two more failed in a run of 0.7.0 at a load average of 200, and both tests were 
 
 Two later ones were the harness's. Tests killed `up` a minute after its start, whatever they were waiting for; now each wait has that bound.
 And a local cluster counted as ready while its primary still excused a replica that had been paused, and had yet to hear of its fence.
+
+Three failed in one whole run at a load average of 200 to 1,000. One was [the client's fault](bugs/third-dial-had-one-second.md). In the other two, one write after another took about 0.3 s each.
+
+- `TestSplitsRestoresSalvagesAndStandbysShareTheArchive` waited 60 s for a volume to be pruned, and wrote 40 records in each round of that wait. The edge's log shows five rounds, 11 to 15 s apart. Replicas keep a quarter of their budget, so the floor trails by about four rounds: it was 165 commits and 4.3 MB behind, against 150 to 200 and 4.2 to 4.7 MB in a run with a pause of 3 s in each round. That run pruned its first volume in the sixth round. So the test had counted its own writing against the wait, and now does six rounds first. It also overlooked a volume that was stored between two rounds.
+- `TestSlowPrimaryGivesWay/processor` had its change of primary, and then failed to store a gateway's queue of 256 writes, with a window of one, in 60 s. That gateway sent 236 frames, of which 14 were repeats, over two connections, and was never refused. Two more primaries gave way as "kept from running" after the fault had been undone, and the last one called backups lagging about 25 times in 40 s. That is the limit of 240 ms a commit from above. The test is unchanged.

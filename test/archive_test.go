@@ -352,18 +352,23 @@ func TestSplitsRestoresSalvagesAndStandbysShareTheArchive(t *testing.T) {
 
 	// The parent reads on, and its backup prunes all that it may.
 	a.expectReadingsOf("meters/ --name billing", after)
+	headsOfParent := func() []string { heads, _ := filepath.Glob(filepath.Join(a.to, "volumes/*/*/*-000-*")); return heads }
+	earlier := headsOfParent()
 	var unheld []string
-	a.eventually("the backup has pruned a volume from after those", func() error {
-		heads, _ := filepath.Glob(filepath.Join(a.to, "volumes/*/*/*"))
+	pruned := func() error {
 		a.write(archiveMeters)
 		a.command(argv("consume meters/ --name billing --timeout 50s"))
-		newer, _ := filepath.Glob(filepath.Join(a.to, "volumes/*/*/*"))
-		unheld = append(unheld, slices.DeleteFunc(slices.Clone(newer), func(head string) bool { return slices.Contains(heads, head) })...)
-		if !slices.ContainsFunc(unheld, func(head string) bool { return !slices.Contains(newer, head) && strings.Contains(head, "-000-") }) {
+		heads := headsOfParent()
+		unheld = append(unheld, slices.DeleteFunc(slices.Clone(heads), func(head string) bool { return slices.Contains(earlier, head) })...)
+		if !slices.ContainsFunc(unheld, func(head string) bool { return !slices.Contains(heads, head) }) {
 			return errors.New("it has not")
 		}
 		return nil
-	})
+	}
+	for range 6 { // replicas keep a quarter of their budget, so no new volume can go sooner
+		_ = pruned()
+	}
+	a.eventually("the backup has pruned a volume from after those", pruned)
 	west.expectReadingsOf("meters/ --name billing", before)
 	salvaged.expectReadingsOf("meters/ --name billing", before)
 	restored.expectReadingsOf("meters/ --name billing", after)
