@@ -29,7 +29,9 @@ No answer serves both programs. Each sends the refused message and one more, wai
 The edge now stops the client, as the standard has it (MQTT-3.3.5-2, and MQTT-4.6.0-2 for the order). What the earlier attempt lacked was a way out for a meter in the field. The operator now has one at the edge: `--mqtt-skip-refused` gives all the behaviour above, and the messages that the meter has kept are then stored.
 
 - The connection still lasts 2 s after a refused repeat, so that a stuck gateway can be sent the command that mends it.
-- Later messages are not stored either, since each reconnection would store them again. For the same reason, a connection's first message shares no command with one on another topic: the cluster may refuse it.
+- Later messages are not stored either, since each reconnection would store them again. For the same reason, a message that may be a repeat shares no command with a later one that could fare better: the cluster may refuse it.
+- An independent test, by a model, found two faults in the first version, both at the limit on topics. It kept only a connection's first message apart, and withheld earlier messages' PUBCOMPs, so a stuck client's readings were stored at each reconnection. And a later message that was already stored got its PUBREC at once, and then its PUBCOMP. That PUBREC now waits its turn: `TestInMQTT311ARepeatThatTheClusterRefusesStopsJustTheMessagesBehindIt` and `TestInMQTT311AStoredRepeatIsAcknowledgedInItsTurn`.
+- When the cluster first refuses a message, the others in its command are stored, without an acknowledgement.
 - **Not chosen:** Holding back only the newest acknowledgement still misleads a program that empties its spool up to each PUBACK. A key in `node.toml` would keep 0.7.0 from reading that file.
-- **Cost:** By default one bad message stops a device's messages at QoS 1 and 2. A connection that begins with a burst on several topics takes one more commit.
+- **Cost:** By default one bad message stops a device's messages at QoS 1 and 2. A connection's first message, and each repeat, takes a commit of its own if the next has another topic.
 - **Tests:** `TestInMQTT311NoAcknowledgementOnAnotherTopicHidesARefusal` in `test`, `TestInMQTT311NothingBehindARefusalIsAcknowledgedOrStored` and `TestInMQTT311JustTheMessagesBeforeARefusalAreAcknowledged`. The tests of the earlier fixes run with the flag.

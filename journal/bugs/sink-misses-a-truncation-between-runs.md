@@ -26,3 +26,8 @@
 That was tried on PostgreSQL 15, with two tables of three rows. One got `DELETE`. The other got a `DELETE` that was rolled back, and then `TRUNCATE`. After `VACUUM FULL` and `VACUUM ANALYZE`, both showed 3 rows inserted, 3 deleted, none live and none dead. The server counts a deletion whether or not it commits, so a rule by that count would pass over a real truncation.
 
 So without a working trigger the sink must stop. What was wrong is that it said the table "was truncated". It now says so only if a trigger has counted that, and otherwise that it cannot tell: `TestASinkThatCannotTellAVacuumFromATruncationSaysSo`. The case of a crash could still be made exact, and has not been.
+
+## What an exact count after a crash would take
+
+This was worked out, and not built. A crash moves the sequence up to 32 steps ahead, to a value that the sink can note beforehand. A truncation must then take over 32 steps, and the first sink after the crash must rewrite every share's witness as it starts the count again.
+With `setval` those steps need the right to update the sequence, for anybody who may truncate. With `nextval` the trigger's condition has 34 calls. A sequence's cache would hide a session's second truncation.

@@ -44,11 +44,13 @@ type message struct {
 	wire.Write
 	id      uint16
 	qos     uint8
-	again   bool        // an earlier connection may have had it
-	first   bool        // of this connection's at QoS 1 or 2
+	again   bool // an earlier connection may have had it
+	retain  bool
 	topic   uint64      // a hash of that, at QoS 1 or 2
 	tag     uint64      // see tagProperty; 0 if it has none
 	refusal *mqtt.Error // it is not written, and keeps its place only for its acknowledgement
+	// followers are the ids of stored repeats, whose PUBRECs wait for its acknowledgement.
+	followers []uint16
 }
 
 // heldID returns the packet id that the cluster must hold with the message, or 0.
@@ -70,7 +72,7 @@ func (pub *publisher) publish(p *mqtt.Packet) *mqtt.Error {
 	if err := pub.resolveAlias(p); err != nil {
 		return err
 	}
-	m := message{id: p.ID, qos: p.QoS}
+	m := message{id: p.ID, qos: p.QoS, retain: p.Retain}
 	switch {
 	case m.qos == 0:
 	case pub.barred:
@@ -79,7 +81,7 @@ func (pub *publisher) publish(p *mqtt.Packet) *mqtt.Error {
 		return nil // the client has tired of waiting for that
 	default:
 		m.again = p.Dup || !pub.published || pub.refusesAt != 0 // MQTT.js repeats a message without DUP
-		m.first, pub.published, m.topic = !pub.published, true, xxh3.Hash(p.Topic)
+		pub.published, m.topic = true, xxh3.Hash(p.Topic)
 		pub.noteNewest(m.id, m.topic)
 	}
 	if why := pub.takeContent(&m, p); why != nil {
@@ -107,7 +109,7 @@ func (pub *publisher) publish(p *mqtt.Packet) *mqtt.Error {
 			return pub.checkUnstoredRepeat(&m)
 		}
 		if pub.holds(m.id) && slices.Contains(pub.held, m.held()) {
-			pub.out.Write = pub.writer.Ack(pub.out.Write, mqtt.PubRec, m.id, nil)
+			pub.answerRepeat(m.id, pub.waiting)
 			return nil
 		}
 		if pub.holds(m.id) {
@@ -203,15 +205,18 @@ func (pub *publisher) holds(id uint16) bool {
 
 // answerEarlyRepeats is for the messages that came before the CONNACK, when the held ids were not known.
 func (pub *publisher) answerEarlyRepeats() {
-	pub.waiting = slices.DeleteFunc(pub.waiting, func(m message) bool {
-		repeat := m.heldID() != 0 && slices.Contains(pub.held, m.held())
-		if repeat {
-			pub.out.Write = pub.writer.Ack(pub.out.Write, mqtt.PubRec, m.id, nil)
-			pub.waitingBytes -= m.size()
-			delete(pub.unstored, m.id)
+	others := pub.waiting[:0]
+	for _, m := range pub.waiting {
+		if m.heldID() == 0 || !slices.Contains(pub.held, m.held()) {
+			others = append(others, m)
+			continue
 		}
-		return repeat
-	})
+		pub.answerRepeat(m.id, others)
+		pub.waitingBytes -= m.size()
+		delete(pub.unstored, m.id)
+	}
+	clear(pub.waiting[len(others):])
+	pub.waiting = others
 }
 
 // inboxHasRoom is true however much waits if the PUBRELs that would make room for it are further
@@ -357,10 +362,17 @@ func (pub *publisher) acknowledge(m *message) {
 		pub.held = append(pub.held, m.held())
 	}
 	switch {
+	case pub.silenced:
+		return
 	case m.qos == 1:
 		pub.complete(mqtt.PubAck, m.id, m.refusal)
-	case m.qos == 2 && !pub.silenced:
+	case m.qos == 2:
 		pub.out.Write = pub.writer.Ack(pub.out.Write, mqtt.PubRec, m.id, m.refusal)
+	}
+	for _, id := range m.followers {
+		if pub.named(id); pub.holds(id) { // or else the client has released it, and may have used it again
+			pub.out.Write = pub.writer.Ack(pub.out.Write, mqtt.PubRec, id, nil)
+		}
 	}
 }
 

@@ -27,7 +27,7 @@ const maxRefusedTopics = 64
 type unanswered struct {
 	published   bool          // a message at QoS 1 or 2 has come
 	barred      bool          // it takes no more of those, since one is refused
-	silenced    bool          // nor does it acknowledge any that it has taken
+	silenced    bool          // nor does it acknowledge any that it has taken, so every PUBREL is for one before the refusal
 	overlaps    bool          // a newer message has come before one that was stored was complete
 	refusesAt   time.Duration // 0 unless a message has been left unanswered
 	newestID    uint16        // of the client's last message at QoS 1 or 2, or 0 if that is complete or left unanswered
@@ -57,13 +57,35 @@ func (pub *publisher) silence() {
 	}
 }
 
-// awaitsVerdict reports whether a message must stay out of a command that has the connection's first, on another topic.
-// The cluster may refuse that one on every connection, and would store this one again each time.
+// mayBar reports whether the cluster may refuse a message on every connection, and so stop those behind it.
+func (pub *publisher) mayBar(m *message) bool {
+	return m.again && !pub.canRefuse(m) && !pub.config.SkipRefused
+}
+
+// awaitsVerdict reports whether a message must stay out of a command. The cluster could refuse an earlier one there, and store this one, each time.
 func (pub *publisher) awaitsVerdict(m *message, taken []message) bool {
-	if m.qos == 0 || pub.canRefuse(m) || pub.config.SkipRefused {
-		return false
+	return m.qos > 0 && slices.ContainsFunc(taken, func(other message) bool { return pub.mayBar(&other) && (other.topic != m.topic || other.retain) })
+}
+
+// answerRepeat gives a stored message its PUBREC, but not before the verdict on those that wait ahead of it, or are under way.
+func (pub *publisher) answerRepeat(id uint16, ahead []message) {
+	lists := [2][]message{ahead}
+	if cmd := pub.owner.commandUnderWay(); cmd != nil {
+		lists[1] = cmd.messages
 	}
-	return slices.ContainsFunc(taken, func(other message) bool { return other.first && other.topic != m.topic })
+	for _, list := range lists {
+		for i := range slices.Backward(list) {
+			if m := &list[i]; pub.mayBar(m) {
+				if !slices.Contains(m.followers, id) {
+					m.followers = append(m.followers, id)
+				}
+				pub.named(id)
+				pub.unnamed = append(pub.unnamed, id) // or that message could wait for this id's room
+				return
+			}
+		}
+	}
+	pub.out.Write = pub.writer.Ack(pub.out.Write, mqtt.PubRec, id, nil)
 }
 
 func (pub *publisher) leaveUnanswered(m *message) {
@@ -79,9 +101,6 @@ func (pub *publisher) leaveUnanswered(m *message) {
 
 // complete sends a PUBACK or a PUBCOMP, or holds it back.
 func (pub *publisher) complete(ack mqtt.Type, id uint16, refusal *mqtt.Error) {
-	if pub.silenced {
-		return
-	}
 	pub.overlaps = pub.overlaps || id != pub.newestID && pub.newestID != 0
 	sameTopic := len(pub.refusedTopics) > 0 && (pub.newestTopic == 0 || slices.Contains(pub.refusedTopics, pub.newestTopic))
 	if id == pub.newestID && !pub.barred && (sameTopic || pub.overlaps && pub.refusesAt != 0) {

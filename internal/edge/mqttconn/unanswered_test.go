@@ -146,3 +146,46 @@ func TestInMQTT311EachRefusedMessageIsNotedOnce(t *testing.T) {
 		t.Errorf("the notes are of %q, and not of %q", topics, want)
 	}
 }
+
+// refuseFirst has the cluster refuse the command under way, which must have just one message.
+func (r *rig) refuseFirst() {
+	r.t.Helper()
+	if len(r.submit.Writes) != 1 {
+		r.t.Fatalf("%d messages share the refused one's command", len(r.submit.Writes))
+	}
+	r.answer(&wire.Answer{Result: wire.OK, Replies: []wire.Reply{{Result: wire.Refused}}})
+}
+
+func TestInMQTT311ARepeatThatTheClusterRefusesStopsJustTheMessagesBehindIt(t *testing.T) {
+	r := connectedRig(t, mqtt.V311, wire.MQTTSession{})
+	repeat := func(id uint16, topic string) []byte { return mqttclient.MarkRepeat(r.Publish(nil, 2, id, topic, nil)) }
+	r.send(repeat(1, "own/t"), repeat(2, "own/new"), repeat(3, "own/t"))
+	r.commit()
+	r.expect("pubrec 1")
+	r.refuseFirst()
+	r.send(r.Ack(nil, mqtt.PubRel, 1))
+	r.commit()
+	r.expect("pubcomp 1")
+}
+
+// An earlier connection has stored the second message in the first's command.
+func TestInMQTT311AStoredRepeatIsAcknowledgedInItsTurn(t *testing.T) {
+	first := connectedRig(t, mqtt.V311, wire.MQTTSession{})
+	first.send(first.message(2, 2))
+	first.commit()
+	for _, early := range []bool{false, true} {
+		for want, verdict := range map[string]func(*rig){"": (*rig).refuseFirst, "pubrec 1, pubrec 2": func(r *rig) { r.commit() }} {
+			r := newRig(t, mqtt.V311)
+			repeats := slices.Concat(mqttclient.MarkRepeat(r.Publish(nil, 2, 1, "own/new", nil)), mqttclient.MarkRepeat(r.message(2, 2)))
+			if r.send(r.Connect("c", true, 10)); early {
+				r.send(repeats)
+			}
+			if r.grant(wire.MQTTSession{Held: slices.Clone(first.pub.held)}); !early {
+				r.send(repeats)
+			}
+			r.expect("connack")
+			verdict(r)
+			r.expect(want)
+		}
+	}
+}
