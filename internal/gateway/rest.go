@@ -63,7 +63,7 @@ func (c *Core) Rest(until time.Duration) (r Resting, ok bool) {
 	if c.standing.holds(until) {
 		r.since, r.standingUntil = c.standing.commit, uint32(c.standing.until.Milliseconds())
 	}
-	if c.voucher.until != 0 {
+	if c.voucher.until != 0 && c.stateNamesWriter() {
 		r.since, r.voucherUntil = c.voucher.since, uint32(c.voucher.until/time.Second)
 	}
 	r.commit, r.finished, r.stay = c.state.Commit, c.state.Finished, uint32(min(c.forecast.stay.Milliseconds(), never))

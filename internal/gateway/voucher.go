@@ -59,6 +59,10 @@ func (s *State) writer() [4]byte {
 	return [4]byte(s.Finished[:])
 }
 
+// stateNamesWriter reports whether the writer's id, and so its voucher, outlasts the core.
+// It does not if no answer has yet shown a session: a registration that has ended by then is forgotten.
+func (c *Core) stateNamesWriter() bool { return c.state.writer() != [4]byte{} }
+
 // reliesOnVoucher reports whether the queued writes may go with a new registration, even without standing.
 // A write that may have been sent before does not: if the cluster had gone back in time, it would end as unknown.
 func (c *Core) reliesOnVoucher(now time.Duration) bool {
@@ -98,7 +102,7 @@ func (c *Core) RestoreVoucher(saved []byte, start steady.Start, keepsDate func()
 	r := wire.NewCursor(saved)
 	since, left, boot := r.Commit(), time.Duration(r.U32())*time.Second, bootID(r.U64())
 	uptime, wall := time.Duration(r.U32())*time.Second, time.Duration(r.U64())*time.Second
-	if r.Finish("voucher") != nil || since == 0 {
+	if r.Finish("voucher") != nil || since == 0 || !c.stateNamesWriter() {
 		return
 	}
 	passed := start.LatestUptime() - uptime

@@ -72,6 +72,47 @@ func TestAVoucherOutlastsTheReceipts(t *testing.T) {
 	d.wantOutcomes(Acknowledged, Acknowledged)
 }
 
+// The client's only session ends before it hears of it, so it gets a voucher and its state names no nonce.
+func TestAVoucherIsNotUsedUnderAnotherWritersID(t *testing.T) {
+	for name, pause := range map[string]func(*device){
+		"a reboot": (*device).reboot,
+		"a rest": func(d *device) {
+			r, ok := d.core.Rest(d.now + time.Minute)
+			if !ok {
+				t.Fatal("it does not rest")
+			}
+			if _, err := d.core.Become(d.core.cfg, d.cluster.ID, r); err != nil {
+				t.Fatal(err)
+			}
+			d.core.SetTicket(d.now, d.ticket)
+		},
+	} {
+		w := newWorld(t, 1, func(l *broker.Limits) { l.Sessions, l.Receipts = 1, 1 })
+		w.tickets = true
+		d := w.device("gw", 20*ms)
+		w.run(100 * ms)
+		d.in.loss = 1
+		late := Write{Write: wire.Write{Topic: []byte("t")}, Due: d.now + time.Second, Ref: "late"}
+		d.unsaved = append(d.unsaved, late)
+		d.core.Add(late)
+		d.step()
+		w.run(2 * time.Second)
+		w.oneOff("other", "first")
+		d.in.loss = 0
+		if w.run(time.Minute); !d.core.voucher.holds(d.now) || d.core.state.writer() != [4]byte{} {
+			t.Fatalf("it has the voucher %+v and the state %+v", d.core.voucher, d.core.state)
+		}
+		pause(d)
+		for _, other := range numbered("other", 4) {
+			w.run(time.Minute)
+			w.oneOff(other, other)
+		}
+		d.write("after " + name)
+		w.run(time.Minute)
+		d.wantOutcomes(Refused, Acknowledged)
+	}
+}
+
 func TestProgramsThatLeaveReturnTheirVouchers(t *testing.T) {
 	w := newWorld(t, 1, nil)
 	w.transient = true
@@ -99,7 +140,7 @@ func TestASavedVoucherServesOnlyIfTheTimeSinceCanBeCounted(t *testing.T) {
 		"a reboot that lost the date": {steady.Start{Boot: steady.Boot{2}}, true, 0},
 		"a reboot without a clock":    {steady.Start{Wall: 1001 * day, Boot: steady.Boot{2}}, false, 0},
 	} {
-		var core Core
+		core := Core{state: State{Finished: wire.Nonce{1}}}
 		if core.RestoreVoucher(saved, c.start, func() bool { return c.keepsDate }); core.voucher.until != c.until {
 			t.Errorf("after %s it serves for %v, want %v", name, core.voucher.until, c.until)
 		}
@@ -109,7 +150,7 @@ func TestASavedVoucherServesOnlyIfTheTimeSinceCanBeCounted(t *testing.T) {
 func FuzzRestoreVoucher(f *testing.F) {
 	f.Add((&Core{voucher: voucher{since: 7, until: day}}).AppendVoucher(nil, steady.Start{}, 0))
 	f.Fuzz(func(t *testing.T, saved []byte) {
-		var c Core
+		c := Core{state: State{Finished: wire.Nonce{1}}}
 		if c.RestoreVoucher(saved, steady.Start{}, func() bool { return true }); c.voucher.holds(0) && c.voucher.since == 0 {
 			t.Error("writes would go with a since of 0, which an edge refuses")
 		}
