@@ -103,7 +103,7 @@ Beats are small, and pass where entries do not. So every 150 ms each replica sen
 | It is **steady** | It has not stalled in either direction for 1 s. |
 | A replica is **hindered** | Fewer than a quorum could store its entries: members whose disks work, over paths that are in no doubt in either direction. |
 
-While some peer is not hindered, a hindered replica hands over, is nobody's heir, and stands last in an election. It still votes and acknowledges. Where all are hindered, those with steady paths to a quorum go first. A candidate makes way for a better one after one `failure_timeout`.
+While some peer is not hindered, a hindered replica hands over, is nobody's heir, and stands last in an election. It still votes and acknowledges. Where all are hindered, those with steady paths to a quorum go first. One that would need the vote of a newer log stands last. A candidate makes way for a better one after one `failure_timeout`.
 In a shortage only the primary's paths are loaded. So once two others have led in it, a primary gives way only for paths that stay stalled.
 
 Two backups with a stalled path between them are out of touch, which lowers the margin. Entries and checkpoints are fetched over steady paths while there are any.

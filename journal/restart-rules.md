@@ -78,4 +78,4 @@ since it may have been installed again in the place of one that held entries.
 Both ends of a connection between replicas name their process. A replica takes messages only from the process that answers at its peer's address, so a second copy of that peer is shut out.
 
 A machine that is put back to a snapshot with its memory resumes a run that is still a member. So beats and votes name the furthest entry that their run has acknowledged.
-A peer takes none that is behind a beat which it has heard, and reminds the sender of that beat. A run that never sent it counts its disk as damaged, and rejoins under a new boot id.
+A peer takes none that is behind a beat which it has heard, answers no invitation of such a run, and reminds the sender of that beat. A run that never sent it counts its disk as damaged, and rejoins under a new boot id.

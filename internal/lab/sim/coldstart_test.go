@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -73,6 +74,51 @@ func TestClusterStartsWithoutTwoReplicasOnlyWithAnOperatorsLeave(t *testing.T) {
 		w.runFor(3 * time.Second)
 		w.expect(w.primary() == nil, "three replicas waited")
 		w.expect(w.giveLeave(gone) == nil, "the start was accepted")
+		w.put()
+	})
+}
+
+// Only the replica that kept running has seen the restarts, and it has the newest log.
+func TestAColdStartDoesNotWaitBecauseAReplicaHasRestartedOften(t *testing.T) {
+	t.Parallel()
+	script(t, planOf(3), func(w *World, cast []*machine) {
+		for range 4 {
+			cast[1].restartOn(func(m *machine) { m.bad = false })
+			w.settle()
+		}
+		cast[1].crash(true)
+		cast[2].crash(true)
+		w.command(broker.AppendEndSession(nil, "nobody at all", 0))
+		w.runFor(time.Second)
+		each(cast[1:], (*machine).start)()
+		w.expect(w.commitsWithin(2*time.Second), "the group started at once")
+	})
+}
+
+// A primary that was cut off, and has yet to resign, hears of a newer log that excuses it.
+func TestAnOutdatedPrimaryCallsNoColdStartOnAnotherLogsExcuses(t *testing.T) {
+	t.Parallel()
+	p := calmPlan()
+	p.VSR.FenceAfter = 400 * ms
+	script(t, p, func(w *World, cast []*machine) {
+		site, rest := cast[:2], cast[2:]
+		w.churn(50)
+		back := w.lose(true, site...)
+		w.commitsWithin(ms)
+		for _, m := range site { // a late tick makes it patient for seconds
+			m.paused = true
+			w.self.after(290*ms, m.resume)
+		}
+		w.until("the site was excused", func() bool { return w.excuses(site) })
+		w.until("the old primary missed the others", func() bool { return !site[0].node.Status().Peers[rest[0].index].Live })
+		w.runFor(100 * ms)
+		w.expect(site[0].leads(), "the old primary had yet to resign")
+		each(rest, func(m *machine) { m.crash(true) })()
+		back()
+		each(rest, func(m *machine) {
+			m.slowTil = w.now + 300*ms // they load their checkpoints slowly, so none of them stands first
+			m.start()
+		})()
 		w.put()
 	})
 }

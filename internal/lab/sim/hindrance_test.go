@@ -278,3 +278,24 @@ func TestASiteThatLosesLargePacketsInAShortageIsLeftInTime(t *testing.T) {
 		w.expect(w.primary() != nil && !site(w.primary().index), "a replica of another site led")
 	})
 }
+
+// The two others have had stalls between them, so its paths are the best.
+func TestNobodyWaitsForACandidateWhoseLogIsTooOldToWin(t *testing.T) {
+	t.Parallel()
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		behind, a, b := cast[2], cast[3].index, cast[4].index
+		for _, cut := range slices.Repeat([]bool{true, false}, 4) {
+			w.network.cut[a][b], w.network.cut[b][a] = cut, cut
+			w.runFor(300 * ms)
+		}
+		w.network.intercept = func(_, to int, m vsr.Message) bool { return to == behind.index && m.Channel() != vsr.ChannelControl }
+		w.put()
+		w.expect(behind.node.Status().Head < min(cast[3].node.Status().Head, cast[4].node.Status().Head), "its log was the oldest")
+		cast[0].crash(true)
+		cast[1].crash(true)
+		w.network.intercept = nil
+		lost := behind.node.Status().CandidaciesLost
+		w.put()
+		w.expect(behind.node.Status().CandidaciesLost == lost, "it did not stand")
+	})
+}

@@ -1,8 +1,8 @@
 package vsr
 
 // A machine that is put back to a snapshot with its memory resumes a run that is still a member, and has forgotten
-// what it promised since. It cannot know that, but a peer that heard its later beats can. Such a peer takes no beat or vote that
-// is behind those, and reminds the run of them. The run then counts its disk as damaged, and rejoins under a new boot id.
+// what it promised since. It cannot know that, but a peer that heard its later beats can. Such a peer takes no beat, vote or invitation
+// that is behind those, and reminds the run of them. The run then counts its disk as damaged, and rejoins under a new boot id.
 //
 // A beat may also be behind because it is late. Only its sender can tell, so a reminder by itself changes nothing.
 

@@ -71,6 +71,19 @@ func TestAVoteCountsForNothingIfItsRunHasForgottenAWrite(t *testing.T) {
 	}
 }
 
+func TestNobodyVotesForARunThatHasForgottenAWrite(t *testing.T) {
+	c, cast := forgetAWrite(t)
+	cast[0].replica, cast[1].replica = nil, nil
+	c.lose = func(_, _ int, m vsr.Message) bool {
+		_, reminds := m.(*vsr.Reminder)
+		return reminds
+	}
+	c.do("wait 3s")
+	if c.primary() != nil {
+		t.Fatal("the three that lack the write have elected a primary")
+	}
+}
+
 func TestAPrimaryThatIsPutBackWithItsMemoryRejoins(t *testing.T) {
 	c, cast := roles(t)
 	putBack := cast[0].snapshot()

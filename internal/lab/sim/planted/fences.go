@@ -71,10 +71,14 @@ var forgettingBugs = map[bug][]string{
 		"replica/vsr", "TestAMachineThatIsPutBackWithItsMemory"),
 	{"forgetting: a vote that is behind counts", election, "m.Boot == p.Boot && m.Promised.Before(p.Promised) {", "m.Boot == p.Boot && false {"}: unitTest(
 		"replica/vsr", "TestAVoteCountsForNothing"),
+	{"forgetting: a run that is behind gets votes", election, "p.behind && p.Boot == m.Boots[from] {", "p.behind && false {"}: unitTest(
+		"replica/vsr", "TestNobodyVotesForARun"),
 	{"forgetting: a late beat ends a run", forgetting, " || !r.pulse.last.isBehind(m) {", " {"}: unitTest(
 		"replica/vsr", "TestALateBeatEndsNoRun"),
 	{"fence: a fence is made without a quorum of backers", fence, "if (backers &^ idle).Len() < cfg.quorum() {", "if false {"}: unitTest(
 		"replica/vsr", "TestAFenceNeedsAQuorum"),
+	{"fence: no cold start is tried beside a replica that has restarted often", election, "r.voters(), r.unanswering()", "r.voters(), r.nonVoters()"}: unitTest(
+		"lab/sim", "TestAColdStartDoesNotWaitBecause"),
 	{"fence: a cold start gives the excused no time to connect", absence, "return r.now < w.ends", "return false"}: unitTest(
 		"replica/vsr", "TestColdStartGivesExcusedReplicasTimeToConnect"),
 }

@@ -21,6 +21,8 @@ var siteUnitBugs = map[bug][]string{
 		"replica/vsr", "TestWhereAllPathsAreInDoubt"),
 	{"sites: a candidate that cannot win keeps its turn", "internal/replica/vsr/election.go", "r.cfg.count(newer) > 0", "r.cfg.count(newer) < 0"}: unitTest(
 		"replica/vsr", "TestACandidateWithAnOlderLog"),
+	{"sites: others wait for a candidate whose log is too old", "internal/replica/vsr/election.go", " && !r.outvoted()", ""}: unitTest(
+		"lab/sim", "TestNobodyWaitsForACandidate"),
 	{"sites: entries are fetched over a path that keeps stalling", "internal/replica/vsr/window.go", " && r.paths.from[i].steady(r.now)", ""}: unitTest(
 		"replica/vsr", "TestEntriesAreFetchedOverASteadyPath"),
 	{"sites: a checkpoint trickles in for good", "internal/replica/vsr/transfer.go", "r.cfg.count(better) > 0", "r.cfg.count(better) < 0"}: unitTest(
