@@ -1,39 +1,39 @@
-# Seeds of the simulator that still fail
+# Seeds of the simulator that failed
 
-With a site's fault forced on every seed, one run in 3,273 had no commit for 3.9 s. [Its primary had just been starved of processor time](../paths-between-replicas.md#when-the-fault-moves), so ordinary seeds may meet that too.
+Any change shifts the seeds' runs. So each was traced at a commit where it failed, and a cause in the product has a story.
 
-Seed 840040749 at `78469861` is an ordinary one that does. Two replicas lost 60% of the packets sent to them, and nothing was committed for 2.38 s, where the oracle allows 2.2.
+## Still open: a starved primary whose site loses packets
 
-- One sound replica had been starved 8 s before, so its timeout was still 0.75 s, and its paths seemed steady to it. The other two sound replicas saw stalls, and so left the election to it.
-- Its log was the oldest of the five, so it could not win. It stood three times, and the last candidacy lasted 0.66 s.
-- Not built: a replica should not count as able to lead while fewer than a quorum of those in reach have logs as old as its own. That changes every election, so it needs the forced runs of that page again.
+Its timeouts are up to 1.8 s longer for some time after it was short of processor time, so it sees no stall, and leads on. The backups' requests for entries reach it only slowly. Of 2,933 runs with that fault forced, two had no commit for 2.5 and 2.9 s, where the oracle allows 2.2. [Judging paths without that allowance](../paths-between-replicas.md#when-the-fault-moves) would depose primaries on every overloaded machine.
 
-Seed 840137330 at `aa791f6d` never commits a command of its own set-up. Sites are lost from the start of a run, and that ends only after the set-up, so the trace has faults for all of its two minutes. We take it for a mistake of the harness, which demands progress before it has healed anything. It is not mended.
+## Still open: a tiny disk that is full twice a second
 
-## A fence that only the candidate has
+`healing,any` 940913 at `2ddb314e`: a gateway stores only 16 writes in two minutes. Two checkpoints of 11 KiB and 4.5 KiB of kept records take most of a budget of 48 KiB. Some 45 entries a second without new records fill the rest twice a second, and the disk is full for over half of the time. The gateway tries about every 4 s, and is mostly put off. Each answer is right. A real budget is at least several hundred times as large.
 
-`harrowgate-sim -focus gateways -replay 1` fails at `4935ae46`: "kept op 18, which has a deadline, though its voters knew that it was never committed". Op 19, which was not committed either, fences replicas 1 and 3. The candidate has that entry, so it does not count those two as witnesses. The oracle means to leave fenced voters out too, but goes only by the rosters in members' votes, and the candidate's own vote is sent to nobody. It was a gap in the oracle, which now also takes the roster of the candidate's last entry, as the candidate does. The seed passes. A voter that this entry fences has no vote that counts, so the promise about what the voters could show is as it was.
+## Faults of the product
 
-## Mended: an operator's start that the oracle overlooked
+| seed | at | what failed | cause |
+|---|---|---|---|
+| `fences,any` 930858 | `7962dddf` | A write that never ran was called unknown. | [A voucher outlived its writer's id.](voucher-outlived-its-writers-id.md) |
+| `archive,salvage,split` 153 | `c0b148e3` | A view went without a replica that no entry excused. | A primary that had been cut off, and had yet to resign, called a cold start. It took the excuses from a newer log, and so left itself out. It could not have won, since its log was older than its voters'. `942be68d` had mended that without a test: `TestAnOutdatedPrimaryCallsNoColdStartOnAnotherLogsExcuses` fails in the same words without it. |
+| 2037726 | `e0860c38` | A group had no primary for 10 s. | [Earlier restarts held up a cold start.](earlier-restarts-held-up-a-cold-start.md) |
+| 840040749 | `78469861` | Nothing was committed for 2.38 s, while a site lost 60% of its packets. | The others left the election to the replica with the best paths, whose log was too old to win. It stood three times. A replica without a primary now counts as able to lead only if it needs no vote of a newer log: `TestNobodyWaitsForACandidateWhoseLogIsTooOldToWin`. |
 
-`-focus fences,salvage -replay 9567` failed at `4935ae46`: "the group commits nothing, though its log excuses the lost site". An operator's start had opened a view, which ends all excuses, and the power failed before that entry was committed. The group rightly waited. The oracle went by the last committed entry, and now follows such a start too. With only that change, the seed passes at the commit where it failed.
+For the last, we forced a loss of 20 to 60% at two replicas of five, and starved one replica first in half of the runs. The gain is within the noise, so the case is rare.
 
-## A write that was given up
+| | runs | p99 of the longest gap, s | over 1.5 s | over 2.2 s |
+|---|---|---|---|---|
+| before | 2,748 | 1.37 | 17 | 2 |
+| after | 2,933 | 1.30 | 18 | 2 |
 
-`-focus fences,any -replay 930858` fails at `7962dddf`: "write 207 was sent without asking first, and was given up though it never ran". The replicas' wall clocks had been set back 0.3 s before. It was the only such seed in 8,000, and is not traced.
+## Mistakes of the harness
 
-## Two that may be the harness's
-
-Both fail at `2ddb314e`, and neither is fully traced or mended.
-
-- `-focus fences,any -replay 940898`: "replica 1 was admitted while a quorum of disks was empty". One of the two empty disks had meanwhile been swapped for an old copy, so only one was empty when the group started, from the newest log. The trace shows the swap when that replica's lost site returns, so two of the harness's faults overlap.
-- `-focus healing,any -replay 940245`: a rebuild never ends. The run kills the spare about every 3 s, and each time it is still applying some 3,000 entries since its checkpoint.
-
-`-focus healing,any -replay 940913` fails there too: a gateway's writes are put off 35 times, while every replica is normal. It stores 16 in two minutes, and has 17 left. The run's checkpoints take 11 KiB each of a budget of 48, so its disks are probably always nearly full.
-
-## Others
-
-- `-focus archive,salvage,split -replay 153` failed at `c0b148e3`: a view went without a replica that no entry excused. It passes on later code, perhaps only because its run has shifted, and was not traced.
-- `-focus giving-up,salvage -replay 443`: a successor answers `damaged`. The model seems to give up intact objects, and to prune them before a disk copy's hold.
-- `-focus full-disk,archive -replay 900130` never commits a command of its set-up, as 840137330 did.
-- At `e0860c38`, seed 2023258 has a reader that stands still for 10 s, and seed 2037726 a gateway that does not register in 10 s. Neither is traced.
+| seed | at | what failed | cause, and what has changed |
+|---|---|---|---|
+| `fences,any` 940898 | `2ddb314e` | A replica was admitted beside a quorum of empty disks. | Only one was empty. A second after a swap of disks, its end gave a replica its own disk back, although a later swap had emptied it again. A swap now ends only itself. |
+| `giving-up,salvage` 443 | `e0860c38` | A successor answered `damaged`. | It was right. Its survivor lagged, and lacked the entry that gave some objects up. Those had been pruned 0.4 s before the hold for the copy began. The hold now brings such objects back, and the successor must still serve every record. |
+| 2023258 | `e0860c38` | A reader stood still for 10 s. | After an outage of 34 s its patience was 40 s, and its connection lost one answer and went on, which no stream does. A real client pings, and leaves in 5 s. The simulated one now pings too, and gets no pong on a connection that has lost a frame: `TestAReaderSoonLeavesADeadConnectionAfterALongOutage`. |
+| `healing,any` 940245 | `2ddb314e` | A rebuild never ended. | The check killed the spare about every 3 s for all of its two minutes, and each run needed over 5 s to apply the log. The kills now end after one minute. |
+| 840137330, and `full-disk,archive` 900130 | `aa791f6d`, `e0860c38` | A command of the set-up was never committed. | Sites were lost without a pause until the set-up had ended. They now pause if it has taken a minute. |
+| `gateways` 1 | `4935ae46` | An entry with a deadline was kept, though its voters seemed to know that it was never committed. | The candidate's last entry fenced two of them. The oracle went only by the rosters in members' votes, and now also takes the candidate's, as the candidate does. |
+| `fences,salvage` 9567 | `4935ae46` | The group committed nothing, though its log excused the lost site. | An operator's start had ended all excuses, and the power failed before its entry was committed. The oracle now follows such a start too. |

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -21,7 +20,7 @@ func restoreAfter(t *testing.T, how restoring, meanwhile func(w *World)) {
 	if how.sidelong {
 		p.Edges = 2 // a primary that no edge reaches gives way
 	}
-	w := newWorld(rand.New(rand.NewPCG(1, 2)), p, &trace)
+	w := newWorld(storyRandom(), p, &trace)
 	w.guard(func() {
 		w.start()
 		w.put()
@@ -159,7 +158,7 @@ func TestAPrimaryThatLostItsFloorLearnsWhereToFetchFrom(t *testing.T) {
 func TestFirstFoldersThatStartAgainUseNewNumbers(t *testing.T) {
 	t.Parallel()
 	old := script(t, calmPlan(), func(*World, []*machine) {})
-	w := newWorld(rand.New(rand.NewPCG(1, 2)), calmPlan(), nil)
+	w := newWorld(storyRandom(), calmPlan(), nil)
 	w.guard(func() {
 		w.runFor(old.now)
 		w.start()

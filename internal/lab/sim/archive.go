@@ -351,10 +351,17 @@ func (s shelf) Begin(of volume.Span, _ bool) (*blocks.Writer, error) {
 
 func (s shelf) Put(o *blocks.Writer) error { return s.put(o) }
 
-// hold keeps all that a copy of a group's disks may need.
+// hold keeps all that a copy of a group's disks may need. A disk that lags may need objects which have just been
+// pruned, and its successor would rightly call them missing. So those come back, as if the hold had begun in time.
 func (a *archive) hold(group int) {
-	if a != nil {
-		a.holds = append(a.holds, catalog.Hold{Claims: []archived.Claim{{Group: group, First: 1}}})
+	if a == nil {
+		return
+	}
+	a.holds = append(a.holds, catalog.Hold{Claims: []archived.Claim{{Group: group, First: 1}}})
+	for name, object := range a.store.pruned {
+		if p, _ := catalog.ParsePiece(name); p.Group == group {
+			a.store.objects[name] = object
+		}
 	}
 }
 

@@ -148,6 +148,7 @@ type connection struct {
 	sink     *sink     // nil until it reads
 	hungUp   bool      // by the client
 	ended    bool      // by the edge
+	holed    bool      // it has lost a frame, after which a real stream would bring no other
 }
 
 // connect dials any edge.
@@ -199,7 +200,7 @@ func (c *connection) greet(remindAt time.Duration) {
 
 // send passes a frame to the edge.
 func (c *connection) send(f wire.Frame) {
-	c.w.transmit(&c.w.plan.Clients, c.server, func() { c.arrive(f) })
+	c.holed = c.w.transmit(&c.w.plan.Clients, c.server, func() { c.arrive(f) }) || c.holed
 }
 
 func (c *connection) arrive(f wire.Frame) {
@@ -261,7 +262,7 @@ func (c *connection) Answer(m wire.Message) {
 		return
 	}
 	c.w.oracle.answered(c.name, f)
-	c.w.transmit(&c.w.plan.Clients, c.client, deliver)
+	c.holed = c.w.transmit(&c.w.plan.Clients, c.client, deliver) || c.holed
 }
 
 // Close implements edge.Closer.

@@ -209,10 +209,13 @@ func (w *World) swapDisks() {
 	for _, i := range w.rand.Perm(w.plan.Replicas)[:w.plan.Replicas/2+1] {
 		m := w.machines[i]
 		m.crash(true)
-		own := m.fs
-		m.fs, m.bad, m.borrowed = vfs.NewMem(w.rand.Uint64()), true, true
+		own, swapped := m.fs, w.now
+		m.fs, m.bad, m.borrowed, m.swapped = vfs.NewMem(w.rand.Uint64()), true, true, swapped
 		w.self.after(w.upTo(100*ms), m.start)
 		w.self.after(time.Second, func() {
+			if m.swapped != swapped {
+				return // it was admitted, and a later swap has its disk
+			}
 			if m.crash(true); m.borrowed {
 				m.fs = own
 			}

@@ -54,6 +54,10 @@ func (w *World) loseSitesOften() {
 		if w.healed || w.lacksSite() {
 			return
 		}
+		if w.settingUp && w.now > healLimit/2 { // which waits for a commit, and so for a pause in the faults
+			w.loseSitesOften()
+			return
+		}
 		w.count("fence: site lost", 1)
 		site, back := w.loseSite()
 		away := 2*w.plan.VSR.FenceAfter + w.upTo(1500*ms)

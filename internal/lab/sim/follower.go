@@ -258,6 +258,12 @@ func (f *follower) perform(track int, effects *consumer.Effects) {
 			if watched {
 				f.heard(frame)
 			}
+			if frame.Type() == wire.TypePong && f.conns[track].holed {
+				return // which would show that nothing is lost
+			}
+			if frame.Type() == wire.TypeGreeting {
+				f.core.Arriving(f.proc.Now(), track) // as a real host reports the handshake, which allows pings
+			}
 			f.core.Receive(f.proc.Now(), track, frame)
 			f.drive()
 		}, func() {

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -58,7 +57,7 @@ func TestASalvageKeepsTheEntriesBeforeACheckpointWithoutNumbers(t *testing.T) {
 	t.Parallel()
 	p := calmPlan()
 	p.VSR.CheckpointBytes, p.Limits.KeepBytes = 1, 1<<20
-	w := newWorld(rand.New(rand.NewPCG(1, 2)), p, nil)
+	w := newWorld(storyRandom(), p, nil)
 	w.guard(func() {
 		w.start()
 		for w.now < time.Second {

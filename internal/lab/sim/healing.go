@@ -416,8 +416,9 @@ func machinesLostForGood(w *World, r *rand.Rand) (check func()) {
 		}
 		lost, back := w.loseSite()
 		defer back()
+		calm := w.now + healLimit/2 // no rebuild can end if every run of its spare is too short to apply the log
 		w.await(healLimit, func() string {
-			if s := h.spares[r.IntN(len(h.spares))]; r.IntN(20) == 0 && s.move != nil && !s.move.done {
+			if s := h.spares[r.IntN(len(h.spares))]; r.IntN(20) == 0 && s.move != nil && !s.move.done && w.now < calm {
 				s.kill(w.upTo(300 * ms))
 			}
 			for _, m := range lost {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -13,7 +12,7 @@ import (
 func TestWitnessesAreCountedAgainstTheirOwnLineup(t *testing.T) {
 	t.Parallel()
 	for size, twoAreProof := range map[int]bool{3: true, 5: false} {
-		w := newWorld(rand.New(rand.NewPCG(1, 2)), planOf(otherSize(size)), nil)
+		w := newWorld(storyRandom(), planOf(otherSize(size)), nil)
 		m, voter := &machine{w: w, cast: new(cast), process: new(process)}, new(process)
 		m.cast.plan.Size = size
 		acknowledged, kept := vsr.Header{View: 1, Op: 1}, vsr.Header{View: 1, Op: 2}

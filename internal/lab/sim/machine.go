@@ -62,6 +62,8 @@ type machine struct {
 	borrowed  bool // it is one of a quorum that runs on empty disks
 	miscounts bool // its configuration has the other size of cluster
 	owed      int  // ops that were committed when this run began
+
+	swapped time.Duration // when it last borrowed a disk
 }
 
 func newMachine(w *World, index int) *machine {

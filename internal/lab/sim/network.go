@@ -83,13 +83,13 @@ func (w *World) starve(p *process, d time.Duration) {
 }
 
 // transmit delivers a message to a process zero, one or two times.
-func (w *World) transmit(wx *weather, to *process, deliver func()) {
+func (w *World) transmit(wx *weather, to *process, deliver func()) (lost bool) {
 	if w.healed {
 		to.after(w.upTo(wx.Delay), deliver)
-		return
+		return false
 	}
 	if w.chance(wx.Loss) {
-		return
+		return true
 	}
 	for again := true; again; again = w.chance(wx.Duplicate) {
 		delay := w.upTo(wx.Delay)
@@ -98,6 +98,7 @@ func (w *World) transmit(wx *weather, to *process, deliver func()) {
 		}
 		to.after(delay, deliver)
 	}
+	return false
 }
 
 // A pipe runs things in a process in the order in which they were put in, as a

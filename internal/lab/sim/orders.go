@@ -79,7 +79,9 @@ func (w *World) addControlRoom(seed uint64) *controlRoom {
 	for _, v := range c.valves {
 		holds = append(holds, broker.Follower{Name: v.identity.Name, Issued: 1, Prefixes: v.identity.Follow})
 	}
+	w.settingUp = true
 	w.commit(broker.AppendFollow(nil, math.MaxUint64, broker.RegisterMark{}, holds))
+	w.settingUp = false
 	c.valves[0].identity.Follow = []string{"commands/"} // and so meets the others' commands
 	w.controlRoom = c
 	w.self.every(100*ms, c.repeat)

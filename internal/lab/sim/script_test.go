@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"flag"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -10,6 +11,10 @@ import (
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
+
+var stream = flag.Uint64("stream", 2, "the stream of random numbers for the stories, which should pass with any")
+
+func storyRandom() *rand.Rand { return rand.New(rand.NewPCG(1, *stream)) }
 
 // calmPlan is a cluster in which nothing goes wrong unprompted.
 func calmPlan() plan {
@@ -28,7 +33,7 @@ func calmPlan() plan {
 func script(t *testing.T, p plan, story func(w *World, cast []*machine)) *World {
 	t.Helper()
 	var trace strings.Builder
-	w := newWorld(rand.New(rand.NewPCG(1, 2)), p, &trace)
+	w := newWorld(storyRandom(), p, &trace)
 	w.guard(func() {
 		w.start()
 		w.put()

@@ -127,7 +127,7 @@ func (p pair) play() (step vsr.Step, err error) {
 	if *tracePairs {
 		trace = os.Stdout
 	}
-	first := newWorld(rand.New(rand.NewPCG(1, 2)), plan, trace)
+	first := newWorld(storyRandom(), plan, trace)
 	first.guard(func() {
 		first.start()
 		first.holdLog(1 << 18)

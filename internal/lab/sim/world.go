@@ -44,6 +44,7 @@ type World struct {
 	Result
 
 	strays          int // writes so far that nobody may read
+	settingUp       bool
 	healed          bool
 	mqttClients     int // how many to start
 	mqttFinished    bool
