@@ -93,6 +93,15 @@ func (n *Node) StepAside(aside time.Duration) error {
 // StepBack is [vsr.Replica.StepBack].
 func (n *Node) StepBack() { n.vsr.StepBack() }
 
+// Dismiss is [vsr.Replica.Dismiss].
+func (n *Node) Dismiss(replica int) (ready bool) {
+	defer n.proceed()
+	return n.vsr.Dismiss(replica)
+}
+
+// EndDismissal is [vsr.Replica.EndDismissal].
+func (n *Node) EndDismissal(replica int) { n.vsr.EndDismissal(replica) }
+
 // Status describes a node.
 type Status struct {
 	vsr.Status

@@ -234,7 +234,12 @@ func (h moveHost) ShutOut(_ context.Context, replica int, since uint64) error {
 	if old.leaving {
 		return nil
 	}
+	primary := h.m.node
+	if !primary.Dismiss(replica) {
+		return errors.New("the others have yet to go on without it")
+	}
 	if !w.condemn(old) {
+		primary.EndDismissal(replica)
 		return errors.New("too many disks are bad")
 	}
 	old.leaving = true
@@ -243,6 +248,8 @@ func (h moveHost) ShutOut(_ context.Context, replica int, since uint64) error {
 		if w.oracle.revokedBefore(replicaName(replica)) < since {
 			w.command(broker.AppendRevoke(nil, replicaName(replica), since))
 			w.self.after(200*ms, revoke)
+		} else {
+			primary.EndDismissal(replica)
 		}
 	}
 	w.self.after(0, revoke)

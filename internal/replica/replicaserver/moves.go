@@ -213,8 +213,38 @@ func (h host) checkStillWanted(replica int, since uint64) error {
 func (h host) ShutOut(ctx context.Context, replica int, since uint64) error {
 	change := admin.Change{Revoke: []admin.Revocation{{Name: h.name(replica), IssuedBefore: since}}}
 	check := func() error { return errors.Join(backend(h).check(change), h.checkStillWanted(replica, since)) }
-	_, err := h.commit(ctx, check, broker.AppendRevokeKey(nil, wire.Revocation{Key: wire.KeyOf(h.name(replica)), IssuedBefore: since}, ""), 1)
+	var err error
+	if h.enter(func() { err = check() }); err != nil {
+		return err
+	}
+	if err := h.dismiss(ctx, replica); err != nil {
+		return err
+	}
+	defer h.enter(func() { h.node.EndDismissal(replica) })
+	_, err = h.commit(ctx, check, broker.AppendRevokeKey(nil, wire.Revocation{Key: wire.KeyOf(h.name(replica)), IssuedBefore: since}, ""), 1)
 	return err
+}
+
+// A dismissal takes two commits. If they take longer than dismissalPatience, which is less than a mover's turn, it goes on while that asks again.
+const (
+	dismissalPoll     = 2 * time.Millisecond
+	dismissalPatience = 2 * time.Second
+)
+
+// dismiss waits until the other replicas have gone on without one.
+func (h host) dismiss(ctx context.Context, replica int) error {
+	ctx, cancel := context.WithTimeout(ctx, dismissalPatience)
+	defer cancel()
+	for ready := false; ; {
+		if h.enter(func() { ready = h.node.Dismiss(replica) }); ready {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("the other replicas have yet to store an entry without replica %d", replica)
+		case <-time.After(dismissalPoll):
+		}
+	}
 }
 
 func (h host) StepDown(aside time.Duration) (err error) {

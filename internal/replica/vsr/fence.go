@@ -94,9 +94,13 @@ func (r *Replica) watchFences() {
 		r.stand(true)
 		return
 	}
-	p := &r.primary
-	overdue, excused := r.fencer.overdue(&r.cfg, &r.work, p.roster.fenced(), r.workingBackers()), p.excused|p.roster.excusable(r.commit)
-	if r.commit < p.trial || !r.CanPropose() {
+	p, backers := &r.primary, r.workingBackers()
+	idle, excused := r.fencer.overdue(&r.cfg, &r.work, p.roster.fenced(), backers), p.excused|p.roster.excusable(r.commit)
+	overdue := idle | p.dismissed(r.now)&^p.roster.fenced()
+	if (backers &^ overdue).Len() < r.cfg.quorum() {
+		overdue = idle
+	}
+	if r.commit < p.trial || overdue != 0 && (r.storers(p.trial)&^overdue).Len() < r.cfg.quorum() || !r.CanPropose() {
 		return
 	}
 	// An idle disk has given no proof lately, and a fence that cannot commit shuts out replicas that may soon be needed. So one entry goes ahead of it.
@@ -108,10 +112,15 @@ func (r *Replica) watchFences() {
 	}
 	for _, i := range overdue.List() {
 		p.roster[i], p.acked[i] = Incarnation{Since: Stamp{r.meta.View, r.log.head().Op + 1}}, 0
-		r.counts.Fences++
 	}
+	r.counts.Fences += uint64((overdue & idle).Len())
 	p.excused = excused
 	r.proposeRoster(0, 0)
+}
+
+// storers returns the replicas that have a primary's log on disk through an op.
+func (r *Replica) storers(op Op) Set {
+	return setOf(r.cfg.Replicas, func(i int) bool { return r.primary.acked[i] >= op || i == r.cfg.Index && r.writer.synced >= op })
 }
 
 // needsColdStart reports whether a primary can commit nothing, and only a cold start would let a replica help that awaits admission.

@@ -43,7 +43,8 @@ type primary struct {
 	order, slow [MaxReplicas]int // room for audience
 	spreading   spreading
 
-	heir heir
+	heir           heir
+	dismissedUntil [MaxReplicas]time.Duration
 }
 
 // openView makes the winner of an election the primary.
@@ -217,7 +218,7 @@ type Streamed interface{ ExpectsSuccessor() bool }
 // commits on a quorum of the others.
 func (r *Replica) onRejoin(from int, m *Rejoin) {
 	p := &r.primary
-	if r.mode != leading || p.roster[from].Since != m.Previous || p.roster[from].Boot == m.Boot {
+	if r.mode != leading || p.roster[from].Since != m.Previous || p.roster[from].Boot == m.Boot || p.roster[from].isFence() && p.dismissed(r.now).Has(from) {
 		return
 	}
 	if p.roster[from].isFence() && r.workingBackers().Len() < r.cfg.quorum() {

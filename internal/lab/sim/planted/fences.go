@@ -79,6 +79,10 @@ var forgettingBugs = map[bug][]string{
 		"replica/vsr", "TestAFenceNeedsAQuorum"),
 	{"fence: no cold start is tried beside a replica that has restarted often", election, "r.voters(), r.unanswering()", "r.voters(), r.nonVoters()"}: unitTest(
 		"lab/sim", "TestAColdStartDoesNotWaitBecause"),
+	{"fence: a dismissed replica's own disk proves the others", fence, "(r.storers(p.trial)&^overdue).Len()", "r.storers(p.trial).Len()"}: unitTest(
+		"lab/sim", "TestNoMachineIsShutOutWhile"),
+	{"fence: a dismissed replica is admitted again at once", primary, " && p.dismissed(r.now).Has(from) {", " && false {"}: unitTest(
+		"lab/sim", "TestAMinorityThatIsLostAsAMoveTakesOver"),
 	{"fence: a cold start gives the excused no time to connect", absence, "return r.now < w.ends", "return false"}: unitTest(
 		"replica/vsr", "TestColdStartGivesExcusedReplicasTimeToConnect"),
 }
