@@ -24,6 +24,27 @@ At 4 Mbit/s, ten such records took 30 s and about ten views, and small writes wa
 In a second run of the last, primaries gave way 14 times in 17 views. Why writes stall even with 9 views was not traced.
 A fix needs beats, timeouts and trials that all follow the speed of the links, without slowing failover on fast ones.
 
+**A second attempt** made the timeouts follow the links. A beat that comes late, though it is the next in order and was sent on time, has waited in the network. Once that was so of a majority's beats, a replica added three times the wait to its timeouts. It then also beat less often, down to ten times a second.
+
+In the simulator, with one queue for all that a replica sends, 15 entries of 60 KiB took:
+
+| link | as it is | longer timeouts | and fewer beats |
+|---|---|---|---|
+| 10 Mbit/s | 1.8 s | 1.8 s | 1.8 s |
+| 4 Mbit/s | 16 s, 48 views | 7.6 s, 6 views | 6.7 s, 6 views |
+| 2 Mbit/s | none in 90 s, 195 views | 21 s, 10 views | 16 s, 8 views |
+| 1 Mbit/s | none in 90 s | two in 90 s | 62 s, 8 views |
+
+On real processes, with `tc` on each replica's link and five records of 200 kB, it failed. Each is one run, on a machine with a load of over ten times its cores.
+
+| | 4 Mbit/s | 1 Mbit/s |
+|---|---|---|
+| as it is | 16 s, about 5 views | not done in 80 s, about 56 views |
+| both changes | 13 s, about 6 views | not done, about 8 views |
+| and no primary gives way | 13 s, no new view | not done, no new view; small writes waited 45 s |
+
+So elections are not the only cause. Probes alone take a third of 1 Mbit/s, and the rest was not traced. It was not kept: it mends nothing on real links, and a replica in a lossy site would lengthen its timeouts too, which is [what keeps a starved primary there](open-seeds.md).
+
 **The rule.** Links between replicas must carry 100 Mbit/s, which is a quarter of what 150,000 writes a second need. With all traffic between replicas squeezed through one link of that speed, 20 records of 250 kB were stored in 3 s, in one view.
 At 1 Mbit/s `status` said nothing, since no primary lasted long enough to measure a shortage. It now warns when a replica has entered eight views in 15 s, and names the least speed.
 
@@ -32,4 +53,5 @@ At 1 Mbit/s `status` said nothing, since no primary lasted long enough to measur
 
 ## One-way cuts in a ring
 
-`TestWritesGoOnThoughOneWayCutsMakeARing` is expected to fail too. If packets are cut one way between each pair of sites, no TCP connection joins any two, and no site has a quorum. Replicas would need a transport that works without answers, and to pass each other's votes on. That was not tried.
+`TestWritesGoOnThoughOneWayCutsMakeARing` is expected to fail too. If packets are cut one way between each pair of sites, no TCP connection joins any two, and no site has a quorum. Replicas would need a transport that works without answers, and to pass each other's messages on.
+With such relaying in the simulator's network, the group commits, so the rules of replication need no change. The transport is what is missing, and [it was not built](../paths-between-replicas.md#what-cannot-be-ridden-out): no change to the timeouts or elections can stand in for it, since no byte passes between any two sites over TCP.
