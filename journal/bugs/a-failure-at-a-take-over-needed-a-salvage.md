@@ -17,4 +17,4 @@
 
 **Cost.** Three more entries, so the group is a replica short for one or two more commits.
 
-**What remains.** The entry that admits the new machine ends its excuse. A machine that is lost for good after that is proposed, or unnoticed just before, and before it has stored the entry, still leaves too few whole disks. That is so for every replica that returns with an empty disk.
+**What remains.** The entry that admits the new machine ends its excuse. [A failure just then](an-admission-that-could-not-commit-ended-an-excuse.md) still leaves too few whole disks.

@@ -49,6 +49,20 @@ func TestACandidateThatHasNotRejoinedIsNoWitness(t *testing.T) {
 		w.leaveOut(outsiders...)
 		w.put()
 		primary := w.primary()
+
+		// Each outsider's first request to rejoin brings only the entry that goes ahead of its admission.
+		var asked vsr.Set
+		w.network.intercept = func(from, _ int, message vsr.Message) bool {
+			_, asks := message.(*vsr.Rejoin)
+			again := asks && asked.Has(from)
+			if asks {
+				asked |= 1 << from
+			}
+			return again
+		}
+		w.isolate()
+		w.until("both had asked", func() bool { return asked.Len() == len(outsiders) })
+		w.put()
 		w.order(time.Minute, func() { w.isolate(primary.index) })
 
 		// Only the outsiders get entries now, so those that admit them are not committed.

@@ -226,34 +226,40 @@ func (h moveHost) CheckOthers(context.Context, int, []int) error {
 	return nil
 }
 
-// ShutOut does not wait for the commit. The mover learns of it when it asks again. From here on the old
-// disk counts as lost, so the revocation is repeated until it holds, as a late copy of it might be.
+// ShutOut does not wait for the dismissal or the commit. The mover learns of them when it asks again.
 func (h moveHost) ShutOut(_ context.Context, replica int, since uint64) error {
-	w := h.m.w
-	old := w.machines[replica]
-	if old.leaving {
-		return nil
-	}
-	primary := h.m.node
-	if !primary.Dismiss(replica) {
-		return errors.New("the others have yet to go on without it")
-	}
-	if !w.condemn(old) {
-		primary.EndDismissal(replica)
-		return errors.New("too many disks are bad")
-	}
-	old.leaving = true
-	var revoke func()
-	revoke = func() {
-		if w.oracle.revokedBefore(replicaName(replica)) < since {
-			w.command(broker.AppendRevoke(nil, replicaName(replica), since))
-			w.self.after(200*ms, revoke)
-		} else {
-			primary.EndDismissal(replica)
+	m, old := h.m, h.m.w.machines[replica]
+	var dismiss func()
+	end := m.w.now + time.Second
+	dismiss = func() {
+		switch {
+		case old.leaving || m.w.now > end:
+		case !m.node.Dismiss(replica):
+			m.after(2*ms, dismiss)
+		case m.w.condemn(old):
+			m.revoke(old, since)
+		default:
+			m.node.EndDismissal(replica)
 		}
 	}
-	w.self.after(0, revoke)
+	dismiss()
 	return nil
+}
+
+// revoke shuts an old machine out. From here on its disk counts as lost, so the revocation is repeated until it holds, as a late copy of it might be.
+func (m *machine) revoke(old *machine, since uint64) {
+	w, name, primary := m.w, replicaName(old.index), m.node
+	old.leaving = true
+	var repeat func()
+	repeat = func() {
+		if w.oracle.revokedBefore(name) < since {
+			w.command(broker.AppendRevoke(nil, name, since))
+			w.self.after(200*ms, repeat)
+		} else {
+			primary.EndDismissal(old.index)
+		}
+	}
+	w.self.after(0, repeat)
 }
 
 func (h moveHost) StepBack() {

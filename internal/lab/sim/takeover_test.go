@@ -48,3 +48,40 @@ func TestAMinorityThatIsLostAsAMoveTakesOverCanBeReplaced(t *testing.T) {
 		}
 	})
 }
+
+// The entry that admits them would end their excuses, though it could not commit.
+func TestEmptyReplicasKeepTheirExcusesBesideAnIdleDiskThatHangs(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{3, 5} {
+		fenceScript(t, size, func(w *World, cast []*machine) {
+			site := cast[size/2+1:]
+			w.fence(false, site...)
+			w.runFor(3 * time.Second)
+			b := &bench{w: w, patience: stopPatience}
+			b.strike("hung", cast[1:2])
+			for _, m := range site {
+				m.lost = false
+				m.restartOn(w.emptyDisk)
+			}
+			w.runFor(2 * time.Second)
+			w.expect(!w.resumesWithin(stopPatience), "the group had stopped")
+			b.obeyStatus(vsr.Replace)
+		})
+	}
+}
+
+// It has yet to hear anybody, which says nothing of the connections.
+func TestTheRemedyIsTheSameJustAfterAReplicaThatKeepsExitingHasStarted(t *testing.T) {
+	t.Parallel()
+	fenceScript(t, 3, func(w *World, cast []*machine) {
+		back := w.fence(false, cast[2])
+		mend := w.exitAtEachWrite(cast[1])
+		w.runFor(stopPatience)
+		for range 700 {
+			w.runFor(ms / 2)
+			w.expect(w.remedy().Step == vsr.Replace, "the remedy was to replace it")
+		}
+		mend()
+		back()
+	})
+}

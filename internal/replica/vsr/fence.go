@@ -118,6 +118,30 @@ func (r *Replica) watchFences() {
 	r.proposeRoster(0, 0)
 }
 
+// A readmission is a fenced replica's wish to rejoin, which it repeats at each of the primary's beats.
+type readmission struct {
+	trial Op // the entry that goes ahead of the one that admits it
+	asked time.Duration
+}
+
+// mayReadmit is asked at each such request. An admission ends the excuse even if it cannot commit. The replica may then count
+// as an empty disk, and another may have given up what it cannot read. So here too, one entry first tries the others' disks.
+func (r *Replica) mayReadmit(i int) bool {
+	if r.primary.dismissed(r.now).Has(i) || r.workingBackers().Len() < r.cfg.quorum() {
+		return false
+	}
+	wish := &r.primary.returns[i]
+	if wish.trial <= r.commit && (wish.trial == 0 || r.now-wish.asked > latelyTimeouts*r.timeout()) {
+		wish.trial = r.log.head().Op + 1
+		r.proposeRoster(0, 0)
+	}
+	if wish.asked = r.now; r.commit < wish.trial {
+		return false
+	}
+	*wish = readmission{}
+	return true
+}
+
 // storers returns the replicas that have a primary's log on disk through an op.
 func (r *Replica) storers(op Op) Set {
 	return setOf(r.cfg.Replicas, func(i int) bool { return r.primary.acked[i] >= op || i == r.cfg.Index && r.writer.synced >= op })

@@ -45,6 +45,7 @@ type primary struct {
 
 	heir           heir
 	dismissedUntil [MaxReplicas]time.Duration
+	returns        [MaxReplicas]readmission
 }
 
 // openView makes the winner of an election the primary.
@@ -218,11 +219,11 @@ type Streamed interface{ ExpectsSuccessor() bool }
 // commits on a quorum of the others.
 func (r *Replica) onRejoin(from int, m *Rejoin) {
 	p := &r.primary
-	if r.mode != leading || p.roster[from].Since != m.Previous || p.roster[from].Boot == m.Boot || p.roster[from].isFence() && p.dismissed(r.now).Has(from) {
+	if r.mode != leading || p.roster[from].Since != m.Previous || p.roster[from].Boot == m.Boot {
 		return
 	}
-	if p.roster[from].isFence() && r.workingBackers().Len() < r.cfg.quorum() {
-		return // the entry could not commit, and would end an excuse on which a disk may have given up what it cannot read
+	if p.roster[from].isFence() && !r.mayReadmit(from) {
+		return
 	}
 	p.roster[from] = Incarnation{Boot: m.Boot, Since: Stamp{r.meta.View, r.log.head().Op + 1}}
 	p.acked[from], p.excused = 0, p.excused&^(1<<from)

@@ -97,6 +97,9 @@ func (r *Replica) Status() Status {
 	if s.Hinderers, s.Damaged = r.hinderers(0), !r.countsAsWhole(); r.diskStalled() {
 		s.Hinderers |= 1 << r.cfg.Index
 	}
+	if r.now-r.began < r.timeout() { // it has had no time to hear the others, and would seem to return their blame
+		s.Hinderers &= 1 << r.cfg.Index
+	}
 	if r.err == nil {
 		s.CommitNumber = r.log.header(r.commit).Last
 	}
@@ -124,7 +127,7 @@ func (r *Replica) Status() Status {
 			s.State = StateViewChange
 		}
 		s.Reason, s.Waiting = r.stallReason()
-	case r.stuck() && s.Hinderers&^s.Excused != 0 && r.lacksMembers(s.Hinderers):
+	case (r.stuck() || s.Hinderers.Has(s.Primary) && r.log.header(r.commit).View < r.meta.View) && s.Hinderers&^s.Excused != 0 && r.lacksMembers(s.Hinderers):
 		if s.Waiting = (s.Hinderers &^ s.Excused).List(); r.Serving() {
 			s.State = StateNormal
 		}

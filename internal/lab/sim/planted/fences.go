@@ -28,7 +28,7 @@ var fenceBugs = []bug{
 	{"fence: a slow disk gets its whole backlog at once", "internal/replica/vsr/writer.go", "w.portion.limit(&r.cfg))", "r.cfg.PipelineBytes)"},
 	{"fence: a replica of release 0.7.0 does no work", "internal/replica/vsr/codec.go", "m.Working, m.Workers = !m.Stalled,", "m.Working, m.Workers = false,"},
 	{"fence: a replica rejoins without proof of work", "internal/replica/vsr/backup.go", "me.isFence() && !r.working()", "false"},
-	{"fence: a replica is readmitted without a working quorum", primary, "p.roster[from].isFence() && r.workingBackers().Len() < r.cfg.quorum()", "false"},
+	{"fence: a replica is readmitted without a working quorum", primary, "p.roster[from].isFence() && !r.mayReadmit(from)", "false"},
 	{"fence: a fenced run rejoins under its old boot id", fence, "	f.heeded = own.Since\n	return true", "	f.heeded = own.Since\n	return false"},
 	{"fence: a fenced run takes itself to be replaced", "internal/replica/vsr/membership.go", "!me.Cold && !me.isFence():", "!me.Cold:"},
 	{"fence: a group that can commit nothing keeps its fence", fence, "if r.needsColdStart() {", "if false {"},
@@ -81,8 +81,10 @@ var forgettingBugs = map[bug][]string{
 		"lab/sim", "TestAColdStartDoesNotWaitBecause"),
 	{"fence: a dismissed replica's own disk proves the others", fence, "(r.storers(p.trial)&^overdue).Len()", "r.storers(p.trial).Len()"}: unitTest(
 		"lab/sim", "TestNoMachineIsShutOutWhile"),
-	{"fence: a dismissed replica is admitted again at once", primary, " && p.dismissed(r.now).Has(from) {", " && false {"}: unitTest(
+	{"fence: a dismissed replica is admitted again at once", fence, "r.primary.dismissed(r.now).Has(i) || ", ""}: unitTest(
 		"lab/sim", "TestAMinorityThatIsLostAsAMoveTakesOver"),
+	{"fence: no entry goes ahead of a readmission", fence, "r.commit < wish.trial {", "false {"}: unitTest(
+		"lab/sim", "TestEmptyReplicasKeepTheirExcuses"),
 	{"fence: a cold start gives the excused no time to connect", absence, "return r.now < w.ends", "return false"}: unitTest(
 		"replica/vsr", "TestColdStartGivesExcusedReplicasTimeToConnect"),
 }
