@@ -127,7 +127,7 @@ func (r *Replica) Status() Status {
 			s.State = StateViewChange
 		}
 		s.Reason, s.Waiting = r.stallReason()
-	case (r.stuck() || s.Hinderers.Has(s.Primary) && r.log.header(r.commit).View < r.meta.View) && s.Hinderers&^s.Excused != 0 && r.lacksMembers(s.Hinderers):
+	case (r.stuck() || s.Hinderers.Has(s.Primary) && r.viewIsBarren()) && s.Hinderers&^s.Excused != 0 && r.lacksMembers(s.Hinderers):
 		if s.Waiting = (s.Hinderers &^ s.Excused).List(); r.Serving() {
 			s.State = StateNormal
 		}
@@ -150,6 +150,11 @@ func (r *Replica) Status() Status {
 			"until they can be read or %d other replicas with whole disks are in reach, and have the whole log among them", r.cfg.quorum())
 	}
 	return s
+}
+
+// viewIsBarren reports whether the view's primary has yet to commit anything, as far as this replica has heard.
+func (r *Replica) viewIsBarren() bool {
+	return r.backup.commit <= r.commit && r.log.header(r.commit).View < r.meta.View
 }
 
 // lacksMembers reports whether the members that do not hinder are no quorum, or a cold start would add to them. If not, their disks may be full.
