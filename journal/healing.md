@@ -66,7 +66,6 @@ We tried making no seat soon after the date had jumped ahead. The simulator's or
 
 ## Limits
 
-- If the cluster's date was ahead during a rebuild, operators cannot replace, move or renew that replica until the seat's date. Healing still can.
 - A replica that is heard and does no work [is rebuilt](bugs/useless-replica-was-never-rebuilt.md), but holds up any other rebuild until it is fenced. A member that only lags, or whose disk is full, is left alone.
 - A new primary forgets which spares [were stuck](bugs/useless-spare-held-up-healing.md), and begins their time again.
 - The planned drills ran as process tests on loopback, with cut links injected. In the built-in drill, spares can be killed but take no other fault.

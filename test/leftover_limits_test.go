@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
-	"corvale.example/harrowgate/internal/ops/folders"
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/replica/past"
 )
 
@@ -40,15 +40,20 @@ func TestASuccessorTakesNoConsumerFromARehearsalOnItsHosts(t *testing.T) {
 	})
 }
 
-func TestAReplicaThatWasRebuiltWhileTheClocksWereAheadCanBeRenewed(t *testing.T) {
-	c := start(t, smallCluster)
-	authority, err := c.Config.Authority()
-	c.must(err)
-	folder := c.Config
-	folder.Dir, folder.MovedAt = t.TempDir(), map[string]uint64{"replica-0": uint64(time.Now().Add(30 * 24 * time.Hour).UnixNano())}
-	_, err = folders.Renew(folder, authority, "replica-0")
-	if err != nil {
-		c.must(mentions(err.Error(), listOf("can have no certificate until then")))
+func TestAReplicaThatWasDatedByClocksThatWereAheadCanBeRenewedAndMoved(t *testing.T) {
+	m := startRemoval(t, smallCluster)
+	r, ahead := m.Replicas[1], uint64(time.Now().Add(30*24*time.Hour).UnixNano())
+	folder := m.folder()
+	folder.MovedAt = map[string]uint64{r.Name: ahead}
+	m.must(folder.Save(), r.Kill())
+	m.operator.command(argv("renew " + r.Name))
+	m.must(os.WriteFile(filepath.Join(r.Dir, config.CredentialFile), m.certificate(r.Name).PEM(), 0o600))
+	m.awaitSuccessor(r)
+	_, err := m.Admin.Commit(m.ctx(), admin.Change{Revoke: []admin.Revocation{{Name: r.Name, IssuedBefore: ahead}}, Postdated: true}) // as a rebuild does
+	m.must(err, r.Start())
+	m.command(argv("status --wait --timeout 50s"))
+	m.moveTo(r, "--host 127.0.0.2")
+	if before := m.primaryOf(0).ShutOut[r.Name]; before <= ahead {
+		t.Errorf("the old machine's certificate is dated %d, and revoked only before %d", ahead, before)
 	}
-	knownbug.Expect(t, err)
 }

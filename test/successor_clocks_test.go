@@ -50,8 +50,15 @@ func TestASuccessorsReplicasAreDatedAfterTheRevocationsThatItInherits(t *testing
 			next.ready()
 			next.expectSorted("t", stored, next.store("after", 3))
 			if way != "promote" { // whose folder may not be the one on the replica's host
-				next.must(next.Replicas[0].Kill())
-				next.commandFails(argv("replace 0"), "is revoked through", "clock")
+				old, err := pki.Load(next.Config.CredentialPath("replica-0"))
+				next.must(err, next.Replicas[0].Kill())
+				next.awaitSuccessor(next.Replicas[0])
+				next.command(argv("replace 0 --timeout 50s"), "is revoked")
+				next.must(next.Replicas[0].Start())
+				next.command(argv("status --wait --timeout 50s"))
+				if before := next.primaryOf(0).ShutOut["replica-0"]; before <= old.Issued {
+					t.Errorf("the old machine's certificate is dated %d, and revoked only before %d", old.Issued, before)
+				}
 			}
 		})
 	}

@@ -57,7 +57,8 @@ func (c *Client) Supersede(ctx context.Context, current *pki.Credential) error {
 
 // SupersedeSince is Supersede for a replica's name. It fails with ErrInvalid if another machine has taken over as that replica after a commit number.
 func (c *Client) SupersedeSince(ctx context.Context, current *pki.Credential, surveyed uint64) error {
-	changed, err := c.Commit(ctx, Change{Revoke: []Revocation{{Name: current.Name, IssuedBefore: current.Issued}}, Since: surveyed})
+	ahead := current.Issued > uint64(time.Now().UnixNano()) // as its predecessor was, which another clock dated
+	changed, err := c.Commit(ctx, Change{Revoke: []Revocation{{Name: current.Name, IssuedBefore: current.Issued}}, Since: surveyed, Postdated: ahead})
 	if err != nil {
 		return err
 	}

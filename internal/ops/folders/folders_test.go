@@ -210,8 +210,14 @@ func TestAReplicasCertificatesFollowARebuildThatIsDatedAhead(t *testing.T) {
 	if replaced := must(ReplaceReplica(&c, 1, "r9")); renewed.Issued <= seat || replaced.Issued <= renewed.Issued {
 		t.Errorf("the seat is dated %d, the renewal %d, and the replacement %d", seat, renewed.Issued, replaced.Issued)
 	}
-	_, err := Renew(c, must(c.Authority()), "replica-2")
-	wantError(t, err, "can have no certificate until then")
+	last := must(Renew(c, must(c.Authority()), "replica-2"))
+	for range 2 {
+		next := must(ReplaceReplica(&c, 2, "r10"))
+		if last.Issued < seat+uint64(time.Hour) || next.Issued <= last.Issued {
+			t.Errorf("an hour after %d, a certificate is dated %d, and its replacement %d", seat, last.Issued, next.Issued)
+		}
+		last = next
+	}
 }
 
 func TestAReplacementKeepsTheFailureTimeout(t *testing.T) {

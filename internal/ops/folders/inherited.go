@@ -1,12 +1,11 @@
 package folders
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
-	"time"
 
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/replica/blocklist"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
@@ -55,10 +54,12 @@ func ownRevocation(c config.Cluster, name string) uint64 {
 	return 0
 }
 
-// checkSupersedes fails unless a replica's next certificate would be dated after its present one. Only then can a revocation tell the two apart.
-func checkSupersedes(c config.Cluster, place int) error {
-	if before := time.Unix(0, int64(ownRevocation(c, c.ReplicaName(place)))); time.Until(before) > 0 && c.MovedAt[c.ReplicaName(place)] < uint64(before.UnixNano()) {
-		return fmt.Errorf("%s is revoked through %s, and cannot be replaced until then; check this machine's clock, or let a spare take over", c.ReplicaName(place), before.UTC().Format(time.RFC3339))
+// latestDate returns the latest that a replica's present certificate is known to have. Its successor's must be later, so that a revocation can tell the two apart.
+func latestDate(c config.Cluster, place int) uint64 {
+	name := c.ReplicaName(place)
+	latest := max(c.MovedAt[name], ownRevocation(c, name))
+	if present, err := pki.Load(c.CredentialPath(name)); err == nil {
+		latest = max(latest, present.Issued)
 	}
-	return nil
+	return latest
 }

@@ -48,14 +48,14 @@ func CertifiedHosts(c config.Cluster) (hosts []string) {
 	return append(hosts, c.EdgeNames...)
 }
 
-// dateAfter dates a replica's certificate after its last move or rebuild, which another machine's clock has dated. A later call gives a later date.
-func dateAfter(moved uint64, now time.Time) (uint64, error) {
-	arrival := time.Unix(0, int64(moved))
-	room := broker.RevocationLead - arrival.Sub(now)
+// dateAfter dates a replica's certificate after its last move or rebuild, which another machine's clock has dated. A later call gives no earlier date.
+// If that is far ahead, the certificate has just that date, so that any successor's is later.
+func dateAfter(moved uint64, now time.Time) uint64 {
+	room := broker.RevocationLead - time.Unix(0, int64(moved)).Sub(now)
 	if room <= 0 {
-		return 0, fmt.Errorf("it reached its host at %s, and can have no certificate until then; check this machine's clock", arrival.UTC().Format(time.RFC3339))
+		return moved
 	}
-	return max(uint64(now.UnixNano()), moved+1+uint64(room.Milliseconds())), nil
+	return max(uint64(now.UnixNano()), moved+1+uint64(room.Milliseconds()))
 }
 
 // Renew gives one of [Cluster.Members] a new key and certificate. The old
@@ -85,10 +85,7 @@ func RenewAfter(c config.Cluster, authority *pki.Authority, name string, revoked
 				id.Among++
 			}
 		}
-		var err error
-		if id.Issued, err = dateAfter(c.MovedAt[name], time.Now()); err != nil {
-			return nil, fmt.Errorf("%s: %w", name, err)
-		}
+		id.Issued = dateAfter(c.MovedAt[name], time.Now())
 	}
 	if m.role == pki.RoleEdge {
 		hosts = append(hosts, c.EdgeNames...)

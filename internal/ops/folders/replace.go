@@ -37,7 +37,7 @@ func ReplaceReplica(c *config.Cluster, index int, host string) (*pki.Credential,
 
 func remakeReplica(c *config.Cluster, index int, host string, copyRate config.Size, follows uint64) (*pki.Credential, error) {
 	authority, err := c.Authority()
-	if err = errors.Join(err, checkSupersedes(*c, index)); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	next := *c
@@ -51,7 +51,7 @@ func remakeReplica(c *config.Cluster, index int, host string, copyRate config.Si
 	if err := emptyData(next, index); err != nil {
 		return nil, err
 	}
-	credential, err := Renew(next, authority, c.ReplicaName(index))
+	credential, err := RenewAfter(next, authority, c.ReplicaName(index), latestDate(*c, index)+1)
 	if err != nil {
 		return nil, err
 	}
