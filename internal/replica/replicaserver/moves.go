@@ -211,7 +211,13 @@ func (h host) checkStillWanted(replica int, since uint64) error {
 
 // ShutOut revokes by key alone. The old machine is not stolen, and new ticket keys would cost every gateway a handshake.
 func (h host) ShutOut(ctx context.Context, replica int, since uint64) error {
-	change := admin.Change{Revoke: []admin.Revocation{{Name: h.name(replica), IssuedBefore: since}}}
+	name := h.name(replica)
+	revocation := wire.Revocation{Key: wire.KeyOf(name), IssuedBefore: since}
+	change, command := admin.Change{Revoke: []admin.Revocation{{Name: name, IssuedBefore: since}}}, broker.AppendRevokeKey(nil, revocation, "")
+	// Clocks that were ahead may have dated the old machine, and the move must follow that date.
+	if dated := max(h.book.Residence(replica).Since, h.revocations.timeOf(name)); dated > uint64(h.date().UnixNano()) && since <= dated+uint64(time.Second) {
+		change.Postdated, command = true, broker.AppendAdopt(nil, nil, []wire.Revocation{revocation})
+	}
 	check := func() error { return errors.Join(backend(h).check(change), h.checkStillWanted(replica, since)) }
 	var err error
 	if h.enter(func() { err = check() }); err != nil {
@@ -221,7 +227,7 @@ func (h host) ShutOut(ctx context.Context, replica int, since uint64) error {
 		return err
 	}
 	defer h.enter(func() { h.node.EndDismissal(replica) })
-	_, err = h.commit(ctx, check, broker.AppendRevokeKey(nil, wire.Revocation{Key: wire.KeyOf(h.name(replica)), IssuedBefore: since}, ""), 1)
+	_, err = h.commit(ctx, check, command, 1)
 	return err
 }
 
