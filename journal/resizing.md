@@ -83,6 +83,10 @@ So does a primary that has moved. It calls the edges in the directory and in its
 Ticket keys reach it from the edges.
 Its primary revokes the other lineups under a name of their own, so that other groups stop trusting their signatures.
 
+### An edge that nobody can tell
+
+An edge that was down throughout has only the old replicas' addresses. Once those are gone it can learn the new ones only from a connection that reaches it, which the new replicas make to its binary port. If a firewall stops that, no message passes between the edge and any node that knows, so no rule of the nodes can help. An operator's command could carry the lineup, but copying `node.toml` already does.
+
 ### What the model leaves out
 
 It takes the fork as committed, and leaves out the old lineup, checkpoints and deadlines.
