@@ -19,6 +19,7 @@
 | 30 ms | 1.03 | 13 to 27 |
 | 32 ms | 0.97 | over 38 |
 
+With the loan, moves at 29 ms take 14 to 17 s, and 29 to 39 s if old records come first.
 The ratios are worked out from the first measured one. A link that carries less than the log grows could not keep a backup up to date either, so such a copy ends only when the writes ease.
 
 - **Cost:** The node starts sooner, so it fetches some entries that it used to find on its disk. A copy that turns between the two ends drops up to eight pieces each time. Released log can stay on a source until 30 s after a copy's last request.

@@ -67,7 +67,7 @@ func TestAMoveEndsThoughItsLinkCarriesLittleMoreThanTheLogGrows(t *testing.T) {
 				w.runFor(start)
 				v := w.startMove(cast[1])
 				v.next.following.distance = 29 * ms
-				for end := w.now + 40*time.Second; w.now < end && !v.done; w.runFor(10 * ms) {
+				for end := w.now + 26*time.Second; w.now < end && !v.done; w.runFor(10 * ms) {
 					w.expect(v.next.bytesInFiles() <= p.DiskBudget, "the copy stayed within its budget")
 				}
 				w.expect(v.done, "it took over under load")
