@@ -242,6 +242,26 @@ func TestAfterASalvageNoRecipientIsSaidNeverToHaveHadACommand(t *testing.T) {
 	c.commandFails(argv("command cancel lost"), "gateways may have had it")
 }
 
+func TestANoticeThatASalvageHasForgottenProvesNoDelivery(t *testing.T) {
+	c := startControlRoom(t, local.Options{Replicas: 3, Edges: 1}, "a")
+	first := c.listen("a")
+	c.order(shed("brief", "a"))
+	c.readUntil(first, "brief") // which stands for a payload that the link has lost
+	c.must(first.Close())
+	putBack := c.copyGroup(0)
+	c.command(argv("command cancel brief"))
+	a := c.listen("a")
+	batch, err := a.Next(c.ctx())
+	if err != nil || len(batch.Records) > 0 || len(batch.Expired) != 1 {
+		t.Fatalf("the gateway got %+v: %v", batch, err)
+	}
+	putBack()
+	c.goBack(0)
+	c.command(argv("restore finish --deliver-commands"))
+	c.must(a.Commit(c.ctx(), batch.Expired[0].Commit))
+	c.command(argv("command status brief"), "may_have_had 1")
+}
+
 func TestACommandIsDeliveredAndCancelledOnAFullDisk(t *testing.T) {
 	c := startControlRoom(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget}, "a")
 	c.order(shed("one", "a", "b"))

@@ -1,12 +1,14 @@
 package datagrams
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
 
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/reads"
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -82,6 +84,24 @@ func TestAWakeUpStillComesAfterAllItsCopiesWereLost(t *testing.T) {
 	if last, _ := p.Append(nil, seal.MaxReplies, b.unix(), random); g.sender.Open(seal.Clock{Now: b.now, Unix: b.unix()}, last).Kind != seal.Answered {
 		t.Error("the gateway does not take the last")
 	}
+}
+
+// A listener registers again after its fifth command, so each of four may need a copy beyond the timed ones.
+func TestARegistrationPaysForItsTimedCopiesAndFourMore(t *testing.T) {
+	b := newBench(t)
+	g, readers := b.newListener()
+	var a Arrival
+	a.Open(b.ring, b.unix(), Route{Gateway: netip.MustParseAddrPort("192.0.2.1:1")}, g.seal(&wire.Listen{ID: 1, After: 1, Seconds: 60, Prefix: []byte("commands/meter/")}))
+	b.desk.Receive(b.now, b.unix(), &a)
+	c := &caller{readers: readers, way: b.desk.TakeReads()[0].way}
+	for range seal.MaxReplies + 4 {
+		c.Tell(wire.News{Result: wire.OK, Newest: 2, Seen: true})
+	}
+	var shown error
+	if sent := readers.parcel.Len(); sent < seal.MaxReplies+4 {
+		shown = fmt.Errorf("it pays for only %d replies", sent)
+	}
+	knownbug.Expect(t, shown)
 }
 
 func TestAGatewayIsToldThatACopyOfItsListenCameFirst(t *testing.T) {

@@ -2,6 +2,7 @@ package broker
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"corvale.example/harrowgate/internal/base/flat"
@@ -138,6 +139,21 @@ func (d *Decoder) decodePart(writes []wire.Record, time int64, want func([]byte)
 		r.Topic, r.Credential, r.Payload, r.Expiry, r.Headers = topics[start:len(topics):len(topics)], d.walk.Command.Name, p.Payload, p.Expiry, m.Headers
 	}
 	return writes
+}
+
+// doubtsPerCommand keeps each of DoubtPermits' commands to 64 KiB.
+const doubtsPerCommand = 4096
+
+// DoubtPermits returns the commands that must follow the start of a new history: see fates.Table.Doubts. Each uses one commit number.
+func (b *Broker) DoubtPermits() (commands [][]byte) {
+	for doubts := range slices.Chunk(b.fates.Doubts(), doubtsPerCommand) {
+		var list wire.HandOver
+		for _, doubt := range doubts {
+			list = list.Add(doubt)
+		}
+		commands = append(commands, (&wire.Command{Kind: wire.KindHandOver, Body: list}).Append(nil))
+	}
+	return commands
 }
 
 // handOver runs a command of wire.KindHandOver.

@@ -125,6 +125,19 @@ func (t *Table) Confirm(format wire.Format, gateway []byte, from, to wire.Commit
 	return settled
 }
 
+// Doubts returns the handings after which no confirmation proves a delivery that the table awaits. It changes nothing.
+// A history that is lost may have given those gateways notices, which they would confirm just as they do payloads.
+func (t *Table) Doubts() (doubts []wire.Handing) {
+	for _, p := range t.parts {
+		for i, s := range p.stages {
+			if s == handed {
+				doubts = append(doubts, wire.Handing{Commit: p.commit + wire.Commit(i), Reader: readerOf(p.name(i)), Unsure: true})
+			}
+		}
+	}
+	return doubts
+}
+
 // Awaits reports whether Confirm could do anything.
 func (t *Table) Awaits() bool { return t.awaited.gateways.Len() > 0 }
 

@@ -108,6 +108,9 @@ func TestTheFateOfOneRecipient(t *testing.T) {
 		"stranger cancel":                   "cancelled",
 		"salvage cancel":                    "may_have_had",
 		"salvage get confirm":               "delivered",
+		"get salvage confirm":               "may_have_had",
+		"get expire salvage confirm":        "may_have_had",
+		"get confirm salvage":               "delivered",
 		"cancel salvage":                    "cancelled",
 		"cancel salvage-before-that":        "may_have_had",
 		"expire salvage-before-that":        "may_have_had",
@@ -137,6 +140,9 @@ func TestTheFateOfOneRecipient(t *testing.T) {
 					h.Advance(expiry-uint64(wire.Flag(step != "expire", 1)), h.last)
 				case "salvage", "salvage-before-that":
 					h.Salvage(h.last - wire.Commit(wire.Flag(step != "salvage", 1)))
+					for _, doubt := range h.Doubts() {
+						h.HandOver(doubt)
+					}
 				}
 				if restarts {
 					var err error
