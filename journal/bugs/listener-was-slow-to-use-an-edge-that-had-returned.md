@@ -6,3 +6,4 @@
 - **Fix:** While another edge answers, they pause for a 32nd of the outage, and at most 5 minutes.
 - **Test:** `TestAnEdgeThatHasReturnedSoonWakesTheValves`, and `an_edge_that_has_returned_soon_wakes_the_device` in C.
 - **Cost:** By arithmetic, about 550 tries in the first day without one edge, of a few hundred bytes each. **Still open:** after an outage of over 160 s, the gap exceeds 5 s.
+- **Why it is open:** The returned edge has no flow to the listener, so one of them must ask or be told. A try in every 5 s is about 5 MB a day for each listener, by arithmetic, which is its month's data. Having the other edges tell all their listeners of a return was not built.
