@@ -84,7 +84,7 @@ A busy primary's tests can lag too, and a needless handover at the peak costs mo
 | 10% | after 6 to 9 s |
 | 25% | after 4.5 to 6 s |
 
-Counting from 200 ms, which is when TCP repeats a packet, missed most single losses, and the primary still led after 20 s. With 1, 3 and 10% lost on every path, 0, 1 and 0 primaries gave way in 90 s.
+On real processes with 10% lost, it gave way after 8.4 s at 600 writes/s, and after 16.8 s at 100, in one run each. Counting from 200 ms, which is when TCP repeats a packet, missed most single losses, and the primary still led after 20 s. With 1, 3 and 10% lost on every path, 0, 1 and 0 primaries gave way in 90 s.
 
 ### A whole site's bad links
 

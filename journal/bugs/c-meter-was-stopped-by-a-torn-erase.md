@@ -17,7 +17,7 @@ It still stopped if the last save decayed, or if one cut followed the mark and t
 |---|---|
 | Open with the state before, and call the next write doubtful | Every program would have to handle a new outcome. Not built. |
 | Save each state twice | It doubles the wear, and needs larger sectors than ports have. Not built. |
-| **One unit of parity after each record** | Chosen. It restores any one unit, and since it is programmed last, it tells a finished save from a torn one. Version 0.7.0 steps over it, by its code. |
+| **One unit of parity after each record** | Chosen. It restores any one unit, and since it is programmed last, it tells a finished save from a torn one. Version 0.7.0 steps over it: that meter and this one took six turns on one flash, and stored each of 270 readings once. |
 
 The mark now follows the next sector's first save, so a marked sector's successor is never erased twice. If a cut leaves it out, `hg_open` programs it before anything is done.
 

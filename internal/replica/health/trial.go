@@ -47,6 +47,7 @@ const (
 	Congested = "its link is full, and a backup's is not"
 	Hindered  = "its entries do not reach a quorum's disks, and a backup's would"
 	Unlinked  = "few or no edges reach it"
+	Lossy     = "the edges' paths to it lose packets"
 	Full      = "its disk is nearly full"
 	Starved   = "it is kept from running for much of the time"
 	StandIn   = "the preferred replica is well again"
@@ -148,6 +149,9 @@ func (m *Monitor) chooseHeir() (heir int, cause string) {
 			p := &m.replicas[i]
 			return !p.missesEdges && p.sound() && !p.Ailed && !p.full && !m.tooSlow(i)
 		})
+		if heir >= 0 && m.own.lossy {
+			return heir, Lossy
+		}
 		if heir >= 0 {
 			return heir, Unlinked
 		}
