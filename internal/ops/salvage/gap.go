@@ -53,6 +53,7 @@ type Seam struct {
 	relist   []archived.Relisting
 	shared   wire.Commit
 	lacking  []broker.Name
+	doubts   [][]byte // see broker.Broker.DoubtPermits
 	// settles, if not 0, is the lineup of a split's child for which the group has kept its log. A log with a hole cannot be kept.
 	settles vsr.Lineup
 	// callsOff, if not 0, is the lineup of a split that was planned, and is not known to have happened. Its replicas are of the old history.
@@ -203,7 +204,7 @@ func (s Seam) entries(head vsr.Header, skip wire.Commit, timing broker.Timing, r
 	for chunk := range slices.Chunk(s.relocked, broker.MaxRelocked) {
 		add(0, 1, broker.AppendRelock(make([]byte, vsr.HeaderSize), chunk))
 	}
-	for _, command := range s.Follow {
+	for _, command := range slices.Concat(s.doubts, s.Follow) {
 		add(0, 1, append(make([]byte, vsr.HeaderSize), command...))
 	}
 	for chunk := range slices.Chunk(s.lacking, commandsPerEntry) {

@@ -117,6 +117,7 @@ func graft(source *store.Store, found vsr.Recovered, target *store.Store, state 
 		seam.enters = lineups.Next.Number
 	}
 	seam.lockArchive(state)
+	seam.doubts = state.DoubtPermits()
 	due, later := seam.due(found.Head, state.Lead())
 	added := seam.entries(found.Head, replica.SkipInSalvage(found.Head, seam.Seen, seam.clock(found.Head, state.Lead()), state.Timing().Skipped, seam.Random), state.Timing(), due)
 	head := added[len(added)-1].Header

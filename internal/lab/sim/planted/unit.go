@@ -2,6 +2,8 @@ package main
 
 // unitBugs gives the test for each bug that the simulator is not relied on to catch.
 var unitBugs = map[bug][]string{
+	{"orders: a permit from before a salvage proves a delivery", fatesHandOver, "			if s == handed {", "			if s == stageCount {"}: unitTest(
+		"replica/fates", "TestTheFateOfOneRecipient"),
 	{"move: data from an earlier stay keeps its uncommitted end", "internal/replica/moving/follower.go", "if err == nil && f.Leftover != nil {", "if false {"}: unitTest(
 		"lab/sim", "TestMovesBackOntoOldData"),
 	{"move: a copy trims nothing until it is level", "internal/replica/moving/room.go", "keep > f.trimmed {", "false {"}: unitTest(
