@@ -37,3 +37,15 @@ For the last, we forced a loss of 20 to 60% at two replicas of five, and starved
 | 840137330, and `full-disk,archive` 900130 | `aa791f6d`, `e0860c38` | A command of the set-up was never committed. | Sites were lost without a pause until the set-up had ended. They now pause if it has taken a minute. |
 | `gateways` 1 | `4935ae46` | An entry with a deadline was kept, though its voters seemed to know that it was never committed. | The candidate's last entry fenced two of them. The oracle went only by the rosters in members' votes, and now also takes the candidate's, as the candidate does. |
 | `fences,salvage` 9567 | `4935ae46` | The group committed nothing, though its log excused the lost site. | An operator's start had ended all excuses, and the power failed before its entry was committed. The oracle now follows such a start too. |
+
+## New seeds
+
+None of these 31,527 failed. The aim was 100,000, for which the machine was too busy.
+
+| commit | ordinary | focused |
+|---|---|---|
+| `82cd0985` | 9,423 from 910000000 | 4,406 of `any,any` from 915000000 |
+| a draft of `cf9588c4` | 7,981 from 920000000 | 5,194 of `moves,any` from 925000000 |
+| `8eda4d8b` | 2,496 from 930000000 | 2,027 of `fences,any` from 935000000 |
+
+[Some stories](stories-that-need-luck.md) fail with other random numbers.

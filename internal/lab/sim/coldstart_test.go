@@ -105,12 +105,12 @@ func TestAnOutdatedPrimaryCallsNoColdStartOnAnotherLogsExcuses(t *testing.T) {
 		w.churn(50)
 		back := w.lose(true, site...)
 		w.commitsWithin(ms)
+		each(rest, func(m *machine) { site[0].node.PeerDown(m.index) })()
 		for _, m := range site { // a late tick makes it patient for seconds
 			m.paused = true
-			w.self.after(290*ms, m.resume)
+			w.self.after(240*ms, m.resume)
 		}
 		w.until("the site was excused", func() bool { return w.excuses(site) })
-		w.until("the old primary missed the others", func() bool { return !site[0].node.Status().Peers[rest[0].index].Live })
 		w.runFor(100 * ms)
 		w.expect(site[0].leads(), "the old primary had yet to resign")
 		each(rest, func(m *machine) { m.crash(true) })()

@@ -112,7 +112,7 @@ func TestHealingCopiesNothingForAShortAbsence(t *testing.T) {
 			back := w.lose(true, w.machines[3])
 			w.runFor(storyHealAfter * 3 / 4)
 			back()
-			w.settle()
+			w.until("the primary had seen it work", func() bool { return w.primary().node.Status().Peers[3].Idle == 0 })
 		}
 		w.expect(h.seat(3).Stage == "", "no rebuild began")
 	})
@@ -323,7 +323,7 @@ func TestHealingRebuildsAReplicaThatCanBelieveNoneOfItsPeers(t *testing.T) {
 			w.lose(false, old)
 			w.until("a peer was rebuilt", func() bool { m := w.machines[index]; return m != old && m.lacking() == "" && !m.bad })
 		}
-		h.awaitRebuilt(3, "a6")
+		h.awaitRebuilt(3, map[string]string{"a5": "a6", "a6": "a5"}[h.seat(0).To]) // the spare that its site has left
 	})
 }
 

@@ -313,3 +313,25 @@ func TestAColdStartDoesNotWaitForTheVoteOfARunThatHasEnded(t *testing.T) {
 		w.expect(w.commitsWithin(2*time.Second), "the group started")
 	})
 }
+
+// Until a new run hears the primary, it looks like one that lacks only that link.
+func TestReplicasThatKeepExitingAreFencedThoughEachRunMeetsTheBackupsFirst(t *testing.T) {
+	t.Parallel()
+	lateFenceScript(t, func(w *World, cast []*machine) {
+		site, began := cast[3:], map[*process]time.Duration{}
+		isNew := func(i int) bool {
+			m := w.machines[i]
+			if _, known := began[m.process]; !known {
+				began[m.process] = w.now
+			}
+			return slices.Contains(site, m) && w.now-began[m.process] < 100*ms
+		}
+		w.network.intercept = func(from, to int, _ vsr.Message) bool {
+			return isNew(from) && to == cast[0].index || isNew(to) && from == cast[0].index
+		}
+		mend := w.exitAtEachWrite(site...)
+		w.expectFence(site)
+		w.network.intercept = nil
+		mend()
+	})
+}

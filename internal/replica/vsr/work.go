@@ -35,9 +35,9 @@ func (r *Replica) working() bool {
 }
 
 // stranded reports whether only the link to the primary keeps a replica from working: entries would reach it from a member that works,
-// and tryDisk tests its disk. It is needed as soon as that link is mended or another replica leads.
+// and tryDisk tests its disk. It is needed as soon as that link is mended or another replica leads. A run that has just begun may only have met the others first.
 func (r *Replica) stranded() bool {
-	return r.complaining() && r.cfg.count(func(i int) bool {
+	return r.complaining() && r.now-r.began >= latelyTimeouts*r.timeout() && r.cfg.count(func(i int) bool {
 		p := &r.peers[i]
 		return r.isLiveMember(i) && p.Working && !p.Complaining && !p.Leading && !r.paths.from[i].inDoubt(r.now)
 	}) > 0

@@ -85,6 +85,8 @@ var forgettingBugs = map[bug][]string{
 		"lab/sim", "TestAMinorityThatIsLostAsAMoveTakesOver"),
 	{"fence: no entry goes ahead of a readmission", fence, "r.commit < wish.trial {", "false {"}: unitTest(
 		"lab/sim", "TestEmptyReplicasKeepTheirExcuses"),
+	{"fence: a new run works until it has met the primary", work, " && r.now-r.began >= latelyTimeouts*r.timeout()", ""}: unitTest(
+		"lab/sim", "TestReplicasThatKeepExitingAreFencedThough"),
 	{"fence: a cold start gives the excused no time to connect", absence, "return r.now < w.ends", "return false"}: unitTest(
 		"replica/vsr", "TestColdStartGivesExcusedReplicasTimeToConnect"),
 }
