@@ -63,7 +63,7 @@ func (ring *Ring) Issue(now uint32, h *Holder, keys *Keys, random Random) (ticke
 	if h.Precedents != "" {
 		b = wire.AppendText(wire.AppendText(b, ""), string(h.Precedents))
 	}
-	ticket = encrypt(under.aead, b, 0, plain)[len(ring.Cluster):]
+	ticket = encryptTicket(under.aead, b, plain)[len(ring.Cluster):]
 	if len(ticket) > MaxTicket {
 		return nil, 0
 	}
