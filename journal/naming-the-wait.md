@@ -66,7 +66,7 @@ There were five runs each, on a busy machine, before priority credentials were l
 A gateway that is told to wait sends no new writes meanwhile, and then sends them one datagram at a time. In the simulator's seven built-in cases with such queues, where packets cost nothing, the rate in overload fell by 0 to 5%.
 The surge's p99 rose by up to 8%, and priority writes' stayed within 3 ms or fell.
 
-If the answer is lost, or the edge dies, its gateway repeats after two to three times the queue's time, and at most 22.5 s. It used to within 5 s.
+If the answer is lost, or the edge dies, its gateway repeats after two to three times the queue's time, and at most 22.5 s. It used to within 5 s. [That has since been mended](bugs/a-lost-answer-was-awaited-for-long.md).
 
 ## What remains
 
@@ -82,7 +82,7 @@ If the answer is lost, or the edge dies, its gateway repeats after two to three 
 
 A datagram that waits for 50 ms gets two replies: `Held`, and then its answer. So a standing queue doubles an edge's packets. If some are lost or late, their gateways send again, and the queue grows.
 
-A gateway also repeats what is held. So where a cohort's queue takes over 1.5 s, its gateways are told `retry_later` instead, with twice that time, and keep their places.
+A gateway also repeats what is held. So where a cohort's queue takes over 1.5 s, its gateways are told `retry_later` instead, with at most twice that time, and keep their places.
 Priority credentials are told no such time. Nor is anybody while the queue has stood still for 1 s, since a new primary may end the stall at any moment.
 
 Once a full interface refuses a reply, all replies wait in one queue, of about 65,536:

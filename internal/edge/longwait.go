@@ -14,7 +14,9 @@ import (
 const (
 	// shortWait is the longest that a gateway on a quick link leaves between repeats of its own accord.
 	shortWait = 3 * time.Second
-	// A gateway adds up to half to maxQueuedHint, and takes an answer only within 30 s of its datagram.
+	// A gateway adds up to half to the time that it is told. It should still repeat within lostAnswer of its turn, in case the answer is lost.
+	lostAnswer = 5 * time.Second
+	// It takes an answer only within 30 s of its datagram.
 	maxQueuedHint = 15 * time.Second
 	// A queue that has not moved for stalledAfter may be waiting for a new primary, so its age says nothing.
 	stalledAfter = time.Second
@@ -27,11 +29,18 @@ func (conn *Conn) LongWait(now time.Duration) *wire.Answer {
 	if f.last == nil || f.last.conn != conn || f.last.kind != wire.KindSubmit {
 		return nil
 	}
-	wait := min(2*cs.queueTime(now, f.cohort), maxQueuedHint)
+	wait := min(2*cs.queueTime(now, f.cohort), (cs.queue.timeLeft(f)+lostAnswer)*2/3, maxQueuedHint)
 	if wait <= shortWait {
 		return nil
 	}
 	return cs.later(&f.last.summary, wait)
+}
+
+// timeLeft returns when a flow's turn comes, if its cohort goes on at its present speed and in the order of arrival,
+// unless the whole queue would take less.
+func (q *queue) timeLeft(f *flow) time.Duration {
+	ahead := float64(max(f.turnAt-f.cohort.departed, 0))
+	return time.Duration(min(ahead/(f.cohort.speed+1), float64(q.bytes)/(q.cohorts.speed+1)) * float64(time.Second))
 }
 
 func (q *queue) noteMove(now time.Duration) {

@@ -59,6 +59,33 @@ func TestAGatewayInALongQueueIsToldHowLongAndKeepsItsPlace(t *testing.T) {
 	}
 }
 
+// A gateway repeats after one to one and a half times the wait that it was last told, and otherwise after 3 to 5 s.
+func TestAGatewayWhoseAnswerIsLostRepeatsSoonHoweverLongTheQueue(t *testing.T) {
+	for _, queued := range []int{30, 60, 90, 140, 200} {
+		b := crowd(t, 2*queued, false)
+		b.trips(queued)
+		g := b.gateway("meter/last")
+		var earliest, latest time.Duration
+		sent := 0
+		for answered := false; !answered; {
+			if b.now >= earliest {
+				b.arrive(g.seal(write("meter/last", 1)))
+				earliest, latest, sent = b.now+3*time.Second, b.now+5*time.Second, sent+1
+			}
+			b.trips(1)
+			switch results, wait := g.results(); {
+			case wait > 0:
+				earliest, latest = b.now+wait, b.now+wait*3/2
+			case len(results) > 0:
+				answered = true
+			}
+		}
+		if late := latest - b.now; late > 5200*time.Millisecond || sent > 3 {
+			t.Errorf("behind %d trips it sent %d datagrams, and might have sent the next %v after its answer", queued, sent, late)
+		}
+	}
+}
+
 func TestAStalledQueueNamesNoTime(t *testing.T) {
 	b := crowd(t, 60, false)
 	b.trips(5)

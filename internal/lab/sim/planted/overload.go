@@ -8,6 +8,8 @@ var overloadBugs = map[bug][]string{
 		"lab/speedsim", "TestAnOverloadCostsNoThroughput"),
 	{"overload: the named wait does not grow with the queue", longWait, "cs.later(&f.last.summary, wait)", "cs.later(&f.last.summary, 0)"}: unitTest(
 		"lab/speedsim", "TestAnOverloadCostsNoThroughput|TestThroughputReturns"),
+	{"overload: a lost answer is awaited for twice the queue's time", longWait, "(cs.queue.timeLeft(f)+lostAnswer)*2/3, ", ""}: unitTest(
+		"edge/datagrams", "TestAGatewayWhoseAnswerIsLost"),
 	{"overload: a priority credential is told to wait", longWait, "if co.priority || now", "if now"}: unitTest(
 		"edge/datagrams", "TestAPriorityGatewayIsNotPaused"),
 	{"overload: a stall passes for a long queue", longWait, " || now-cs.queue.movedAt > stalledAfter", ""}: unitTest(
