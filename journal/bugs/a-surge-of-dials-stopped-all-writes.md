@@ -19,4 +19,4 @@
 **That fix had a fault of its own,** which a second independent test found. With 2% loss between an edge and the replicas, the edge left up to 90% of 150 dials a second unanswered, since it took the links' repeats for a full interface.
 Counting only stalls mended that, but a surge with a silent loss then left a gap of 11 s. So repeats count for 10 s after the handshakes have repeated 8% of their segments too. The test is `TestLossyPathsLeaveNoDialUnanswered`.
 
-Further runs then had gaps of 3 to 31 s, with either kind of loss. By the code, few dials are accepted in a heavy loss, so the edge took that for room, and answered more. A heavy loss now halves the share that is answered, whatever the count. Four runs on a busy machine had longest gaps of 1.3 to 3.3 s, and steady gateways a p99 of 5 to 27 s. One, with a silent loss, ended with writes pending. That last change has no test of its own.
+Further runs then had gaps of 3 to 31 s, with either kind of loss. By the code, few dials are accepted in a heavy loss, so the edge took that for room, and answered more. A heavy loss now halves the share that is answered, whatever the count. Four runs on a busy machine had longest gaps of 1.3 to 3.3 s, and steady gateways a p99 of 5 to 27 s. One, with a silent loss, ended with writes pending. The test of that last change is `TestAHeavyLossThinsDialsHoweverFewAreAccepted`.

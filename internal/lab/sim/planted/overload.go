@@ -16,6 +16,8 @@ var overloadBugs = map[bug][]string{
 		"edge/datagrams", "TestAStalledQueueNamesNoTime"),
 	{"overload: a stall that has ended counts as a wait", longWait, "now-cs.queue.movingSince, ", ""}: unitTest(
 		"edge/datagrams", "TestAStallThatHasEnded"),
+	{"overload: a heavy loss passes for room for dials", "internal/edge/accept/thin.go", "s.ofAll /= 2 * thinGrowth", ""}: unitTest(
+		"edge/accept", "TestAHeavyLossThinsDials"),
 	{"turns: a lost edge is awaited for half a minute", "internal/replica/gathering.go", "now < t.at+turnPatience", "now < t.at+turnPatience<<12"}: unitTest(
 		"lab/speedsim", "TestALostEdge"),
 	{"turns: a turn is never due", "internal/edge/uplink/cadence.go", "return c.due + doorLeeway", "return c.due + 64*turnPeriod"}: unitTest(
