@@ -78,6 +78,11 @@ A failover at 150,000 writes a second harmed neither version: the p99 was 225 ms
 2. **Ignored gateways fill the way in.** In one overload the gateways sent 1.15 million packets a second, and the servers got a third of them. That loss spares no priority credential, which is why commands waited longer than in 0.7.0's better run.
    Only `retry_later` quiets a deployed gateway. An edge would have to tell a full way in from a full way out, and then spend replies on it. The clients' own back-off was not changed.
 
+### A second sitting
+
+**The questions,** written before the machines were started. First, on two idle servers and a few senders: how do the delay and the loss of a stream depend on the datagrams that its host sends and receives? No rig can model these interfaces without that.
+Then, on the same three servers and seventeen load machines: does a sign of delay keep the rate, and does a failover near the limit stop anything?
+
 ## What an independent test found
 
 A model that had not written the ration tried it on one machine, and found three faults, each with a file in `bugs/`.
