@@ -42,6 +42,9 @@ const (
 	remeasureRounds = 64
 	drainRounds     = 2
 	echoRounds      = 3
+	// An empty pipeline that has come to take about the wanted trip makes no round too slow, yet has the grants cut without end.
+	// So it is measured too after cutRounds have held writes back, and after twice as many each time that it is found as it was.
+	cutRounds, mostCutRounds = 16, 256
 
 	// The primary takes about one small batch in each batchEvery, from all edges together.
 	batchEvery = 200 * time.Microsecond
@@ -91,6 +94,8 @@ type Controller struct {
 	quickest time.Duration // trip in it; 0 at first
 	rounds   int           // since empty was measured
 	slow     int           // of those, the latest in a row that were too slow
+	cuts     int           // of those, all that were slower than wanted while writes waited
+	patience int           // how many cuts beyond cutRounds are borne
 	// measuring is how many rounds of a new measurement are left, and measured its result so far.
 	measuring int
 	measured  time.Duration
@@ -170,9 +175,9 @@ func (c *Controller) measure() {
 	if c.measuring > 0 {
 		return
 	}
-	c.rounds, c.slow = 0, 0
+	c.rounds, c.slow, c.cuts, c.patience = 0, 0, 0, min(2*c.patience+cutRounds, mostCutRounds-cutRounds)
 	if (c.measured - c.empty).Abs() > Slack/2 {
-		c.rounds = remeasureRounds - slowRounds // the pipeline may not have emptied, so look again soon
+		c.rounds, c.patience = remeasureRounds-slowRounds, 0 // the pipeline may not have emptied, so look again soon
 	}
 	if c.opening {
 		c.opening, c.rounds = false, remeasureRounds*3/4 // a term begins with all that has waited for it
@@ -216,8 +221,11 @@ func (c *Controller) resize(now time.Duration) {
 		}
 	}
 	c.weigh()
+	if busy && trip > wanted {
+		c.cuts++
+	}
 	// A queue that stood for good would pass for the length of the empty pipeline.
-	if c.slow >= slowRounds || busy && c.empty > Slack/2 && c.rounds >= remeasureRounds {
+	if c.slow >= slowRounds || c.cuts >= cutRounds+c.patience || busy && c.empty > Slack/2 && c.rounds >= remeasureRounds {
 		c.measuring, c.measured = drainRounds+echoRounds, c.quickest
 	}
 }

@@ -351,3 +351,14 @@ func TestPaceBytesFollowTheRate(t *testing.T) {
 		t.Errorf("%.0f bytes arrive within a pace, want %.0f", got, want)
 	}
 }
+
+// Busy machines and full interfaces lengthen every trip, however little is in the pipeline.
+func TestGrantsFollowAPipelineThatHasBecomeALittleLonger(t *testing.T) {
+	for delay := 8 * ms; delay <= 20*ms; delay += 2 * ms {
+		m := newModel(100e6, 2*ms, 100e6, 100e6, 100e6)
+		m.run(time.Second)
+		m.delay = delay
+		m.run(2 * time.Second)
+		m.expectFullAndShort(t, 3*time.Second)
+	}
+}
