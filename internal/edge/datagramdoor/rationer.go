@@ -43,6 +43,8 @@ type rationer struct {
 	seenRefusals uint64
 	answers      ration.Packets // of all desks
 	claimants    ration.Claimants
+	delay        time.Duration // the least of all uplinks, since the gauge last asked
+	delayKnown   bool
 
 	mu    sync.Mutex
 	pacer ration.Pacer
@@ -112,6 +114,18 @@ func (*rationer) Drivers() map[string]ration.Packets {
 // Answers implements ration.Machine.
 func (r *rationer) Answers() ration.Packets { return r.answers }
 
+// Delay implements ration.Machine.
+func (r *rationer) Delay() (delay time.Duration, known bool) {
+	known, r.delayKnown = r.delayKnown, false
+	return r.delay, known
+}
+
+func (r *rationer) noteDelay(delay time.Duration, known bool) {
+	if known && (!r.delayKnown || delay < r.delay) {
+		r.delay, r.delayKnown = delay, true
+	}
+}
+
 // Links implements ration.Machine.
 func (r *rationer) Links() map[string]ration.Packets {
 	if r.links == nil {
@@ -137,6 +151,7 @@ func (d *Door) tick() {
 		c.hub.Core.SetRation(now, &r.ration, all)
 		r.claimants.Add(c.hub.Core.Claimants())
 		r.answers.Add(c.desk.Answers())
+		r.noteDelay(c.hub.Core.Uplink.TakeDelay())
 		c.desk.Tick(now, c.unix())
 		c.notePatience(now)
 		c.hub.Unlock()

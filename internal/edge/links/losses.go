@@ -21,16 +21,21 @@ type followed struct {
 	probe               chan<- struct{}
 }
 
+func leavesMachine(c net.Conn) bool {
+	if _, ok := c.(*net.TCPConn); !ok {
+		return false
+	}
+	own, host := c.LocalAddr().(*net.TCPAddr).IP, c.RemoteAddr().(*net.TCPAddr).IP
+	return !host.Equal(own) && !host.IsLoopback()
+}
+
 // follow takes a link's connection until forget is called. The link must send something small whenever probe has a value.
 func (l *Losses) follow(c net.Conn, probe chan<- struct{}) (forget func()) {
-	tcp, ok := c.(*net.TCPConn)
-	if !ok {
+	if !leavesMachine(c) {
 		return func() {}
 	}
-	own, host := tcp.LocalAddr().(*net.TCPAddr).IP, tcp.RemoteAddr().(*net.TCPAddr).IP
-	if host.Equal(own) || host.IsLoopback() {
-		return func() {}
-	}
+	tcp := c.(*net.TCPConn)
+	host := tcp.RemoteAddr().(*net.TCPAddr).IP
 	f := &followed{host: host.String(), probe: probe}
 	f.delivered, f.repeated = congestion.Segments(tcp)
 	l.mu.Lock()

@@ -49,4 +49,6 @@ type dialSigns struct {
 
 func (s dialSigns) Links() map[string]Packets { return s.last }
 
+func (dialSigns) Delay() (time.Duration, bool) { return 0, false }
+
 func (s dialSigns) Answers() Packets { return s.handshakes() }

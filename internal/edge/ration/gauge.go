@@ -49,6 +49,7 @@ const (
 type Gauge struct {
 	signs     signs
 	suspicion suspicion
+	brake     brake
 
 	limit float64 // 0 for none
 	usual float64 // the rate of replies in samples without loss
@@ -69,7 +70,12 @@ type Gauge struct {
 func NewGauge(m Machine) *Gauge { return &Gauge{signs: signs{machine: m}} }
 
 // Limit returns the replies that may leave in a second, or 0 for any number.
-func (g *Gauge) Limit() float64 { return g.limit }
+func (g *Gauge) Limit() float64 {
+	if g.limit == 0 || g.brake.limit == 0 {
+		return g.limit + g.brake.limit
+	}
+	return min(g.limit, g.brake.limit)
+}
 
 // Probes reports whether the edge should now send something small to each host, since only a stream that sends can show a loss.
 // The caller asks just after it has sent replies, when the interface is fullest.
@@ -87,6 +93,9 @@ func (g *Gauge) Tick(now time.Duration, sent, refusals uint64) (overflowed bool)
 	s, ok := g.signs.tick(now, sent, refusals, g.usual, g.limit > 0)
 	if !ok {
 		return false
+	}
+	if g.brake.take(now, s, s.rate > g.usual*surge || s.loss > 0 && s.lag == 0 || g.limit > 0 && s.rate >= g.limit*usedShare) {
+		g.signs.beWary(now)
 	}
 	if g.heavySamples++; s.loss < heavyLoss {
 		g.heavySamples = 0

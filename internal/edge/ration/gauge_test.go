@@ -23,6 +23,8 @@ type wire struct {
 	gone    int // further hosts, which are all out of reach
 	// others is what another interface has in a tick.
 	others Packets
+	// Its queue takes up to deepest. Round trips take foreignDelay more, whatever the edge sends.
+	queue, deepest, foreignDelay time.Duration
 
 	random                  *rand.Rand
 	sent, refusals          uint64
@@ -45,6 +47,8 @@ func (w *wire) Drivers() map[string]Packets {
 	return map[string]Packets{"own": w.drivers, "other": w.other}
 }
 
+func (w *wire) Delay() (time.Duration, bool) { return w.queue + w.foreignDelay, true }
+
 func (w *wire) Answers() Packets { return w.answers }
 
 func (w *wire) Links() (links map[string]Packets) {
@@ -60,7 +64,11 @@ func (w *wire) run(length time.Duration) (offered, through float64) {
 		if limit := w.gauge.Limit(); limit > 0 {
 			rate = min(rate, limit)
 		}
+		queue := min(max(w.queue+time.Duration((rate/w.capacity-1)*float64(tickInterval)), 0), w.deepest)
 		passed := min(rate, w.capacity)
+		if w.queue = queue; queue < w.deepest {
+			passed = rate
+		}
 		loss := max(1-passed/rate, w.foreign)
 		offered, through = offered+rate*tickInterval.Seconds()/length.Seconds(), through+passed*tickInterval.Seconds()/length.Seconds()
 		switch packets := rate * tickInterval.Seconds(); w.kind {

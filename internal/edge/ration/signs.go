@@ -4,6 +4,7 @@ import "time"
 
 // A full interface shows in one of three ways. A queue refuses packets, which the sender is told. A driver drops them, which the
 // machine counts. Or something beyond the machine drops them, and only the links to the replicas notice, by repeating segments.
+// Before any of that, a long queue delays them: see brake.go.
 const (
 	sampleEvery = 50 * time.Millisecond
 	// The last two signs may be another program's doing, so they count only while the edge sends busyRate replies a second.
@@ -36,6 +37,8 @@ type Machine interface {
 	Links() map[string]Packets
 	// Answers returns how many have been given so far: as Lost to writes that had been answered before, and as Passed to others.
 	Answers() Packets
+	// Delay returns the least that any round trip to another host has been slower than it can be, if one has ended since the last call.
+	Delay() (delay time.Duration, known bool)
 }
 
 // A sample is what the signs say of a short time.
@@ -50,6 +53,8 @@ type sample struct {
 	disowned          bool          // the drops of the last samples were another interface's
 	missed            bool          // see missedShare
 	answers, segments Packets       // as in Machine
+	delay             time.Duration // as in Machine
+	delayKnown        bool
 	stalled           bool          // most links wait to repeat a segment, so no sign of a loss would come from them
 }
 
@@ -111,6 +116,7 @@ func (s *signs) tick(now time.Duration, sent, refusals uint64, usual float64, li
 	s.missed.add(m.answers, missedFading)
 	m.waiting = float64(m.answers.Passed+m.answers.Lost) < float64(sent-s.sent)/2
 	s.answers, m.missed = answers, s.missed.share() >= missedShare
+	m.delay, m.delayKnown = s.machine.Delay()
 	m.through, m.stalled, m.disowned = m.rate, s.links.stalled(), disowned
 	if m.missed {
 		s.provedUntil = now + knownFor

@@ -54,6 +54,7 @@ type Uplink struct {
 	cluster cluster
 	batches batches
 	paths   paths
+	delays  delays
 
 	grant         wire.Grant // the latest
 	fixedGrant    int
@@ -126,6 +127,9 @@ func (u *Uplink) Frame(now time.Duration, from int, frame wire.Frame) error {
 		var m wire.PathReport
 		if err := m.Decode(frame.Body()); err != nil {
 			return err
+		}
+		if m.Answers {
+			u.delays.answered(now, from, &u.paths.to[from].link)
 		}
 		u.paths.reported(now, from, &m)
 	case wire.TypeSummons:

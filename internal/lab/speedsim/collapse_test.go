@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/scenario"
 	"corvale.example/harrowgate/internal/lab/slow"
 )
@@ -76,25 +75,37 @@ func checkShared(t *testing.T, r *Report, from, to int) (err error) {
 	return err
 }
 
-// eachExcess runs a case with each kind of interface, and once more with the ration taken out, which must fail it.
+// interfaces are the kinds that are known. The deep one's queue takes 100 ms, as a virtual machine's can.
+var interfaces = map[string]func(*narrowInterface){
+	"refused": func(n *narrowInterface) { n.excess = refusedExcess },
+	"dropped": func(n *narrowInterface) { n.excess = droppedExcess },
+	"silent":  func(n *narrowInterface) { n.excess = silentExcess },
+	"deep":    func(n *narrowInterface) { n.excess, n.deeper = droppedExcess, 300 },
+}
+
+// eachExcess runs a case with each kind of interface, and then with the planted bugs, which must fail it.
 func eachExcess(t *testing.T, events string, from, to int, loads ...load) {
 	slow.Skip(t)
 	t.Parallel()
-	for name, excess := range map[string]excess{"refused": refusedExcess, "dropped": droppedExcess, "silent": silentExcess} {
+	for name, kind := range interfaces {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if err := checkShared(t, runShared(t, 1, events, func(n *narrowInterface) { n.excess = excess }, loads...), from, to); err != nil {
+			if err := checkShared(t, runShared(t, 1, events, kind, loads...), from, to); err != nil {
 				t.Error(err)
 			}
 		})
 	}
-	t.Run("unrationed", func(t *testing.T) {
-		t.Parallel()
-		planted := func(n *narrowInterface) { n.excess, n.unrationed = droppedExcess, true }
-		if checkShared(t, runShared(t, 1, events, planted, loads...), from, to) == nil {
-			t.Error("edges that reply to every datagram pass too")
-		}
-	})
+	for name, planted := range map[string]func(*narrowInterface){
+		"unrationed": func(n *narrowInterface) { n.excess, n.unrationed = droppedExcess, true },
+		"undelayed":  func(n *narrowInterface) { interfaces["deep"](n); n.undelayed = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if checkShared(t, runShared(t, 1, events, planted, loads...), from, to) == nil {
+				t.Error("edges with that bug pass too")
+			}
+		})
+	}
 }
 
 // The backlog of the overload keeps the interfaces full to the end.
@@ -111,7 +122,6 @@ func TestAFailoverAtNearlyFullSharedInterfacesKeepsTheRate(t *testing.T) {
 	eachExcess(t, primaryPauses, 7, 11, nearlyFull...)
 }
 
-// See journal/bugs/the-ration-settles-slowly.md.
 func TestTheRationSettlesSoonAfterAFailoverWhateverTheSeed(t *testing.T) {
 	slow.Skip(t)
 	t.Parallel()
@@ -120,5 +130,7 @@ func TestTheRationSettlesSoonAfterAFailoverWhateverTheSeed(t *testing.T) {
 		r := runShared(t, seed, primaryPauses, func(n *narrowInterface) { n.excess = excess }, nearlyFull...)
 		shown = errors.Join(shown, checkShared(t, r, 7, 11))
 	}
-	knownbug.Allow(t, shown)
+	if shown != nil {
+		t.Error(shown)
+	}
 }

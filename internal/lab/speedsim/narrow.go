@@ -32,10 +32,14 @@ type narrowInterface struct {
 	edge   *edgeHost
 	each   time.Duration // that a packet takes
 	excess excess
+	// deeper is how many packets it holds beyond interfaceQueue.
+	deeper int
 	// sharers are machines whose streams take no room, but stall. Those that do take room have it as their machine.narrow.
 	sharers []*machine
 	// unrationed is a planted bug: the edge has no Gauge.
 	unrationed bool
+	// undelayed is another: the Gauge is told of no delay.
+	undelayed bool
 
 	freeAt  time.Duration
 	drivers ration.Packets
@@ -58,6 +62,12 @@ func (n *narrowInterface) Drivers() map[string]ration.Packets {
 
 // Answers implements ration.Machine.
 func (n *narrowInterface) Answers() ration.Packets { return n.edge.desk.Answers() }
+
+// Delay implements ration.Machine.
+func (n *narrowInterface) Delay() (time.Duration, bool) {
+	delay, known := n.edge.core.Uplink.TakeDelay()
+	return delay, known && !n.undelayed
+}
 
 // Links implements ration.Machine.
 func (n *narrowInterface) Links() map[string]ration.Packets {
@@ -84,8 +94,11 @@ func (n *narrowInterface) tick() {
 // probe follows the replies of a tick.
 func (n *narrowInterface) probe() {
 	if e := n.edge; e.machine.narrow == n && n.gauge.Probes(e.w.now) {
-		for _, l := range e.links {
-			e.ping(l)
+		for i, l := range e.links {
+			if e.ping(l); l != nil {
+				e.core.Uplink.SetAway(i, e.w.replicas[i].narrow != n)
+				l.send(e.core.Uplink.AppendPathTest(e.w.now, nil, i))
+			}
 		}
 	}
 }
@@ -93,7 +106,7 @@ func (n *narrowInterface) probe() {
 // pass takes a packet, and reports whether there was room for it.
 func (n *narrowInterface) pass() bool {
 	now := n.edge.w.now
-	if n.freeAt = max(n.freeAt, now); n.freeAt-now >= interfaceQueue*n.each {
+	if n.freeAt = max(n.freeAt, now); n.freeAt-now >= time.Duration(interfaceQueue+n.deeper)*n.each {
 		n.drivers.Lost++
 		return false
 	}

@@ -30,6 +30,7 @@ type stream struct {
 	waiting     bool          // for the first of those
 	losses      int           // of the next segment, at a narrowInterface
 	repeatAt    time.Duration // when that is sent again
+	leftAt      time.Duration // when its last segment leaves the machine
 
 	segments    fifo[segment] // that have left, and have not been taken in
 	passing     int           // how many of those are in the receiver's link
@@ -153,7 +154,10 @@ func (s *stream) transmit(size int) {
 	s.segments.push(seg)
 	m.sentBytes += int64(size)
 	m.out = max(m.out, s.w.now) + m.passage(size)
-	s.w.at(m.out+s.delay(), s.arrive)
+	if s.leftAt = max(s.leftAt, m.out); m.narrow != nil && m.narrow != s.to.narrow {
+		s.leftAt = max(s.leftAt, m.narrow.freeAt)
+	}
+	s.w.at(s.leftAt+s.delay(), s.arrive)
 }
 
 // passage returns how long a segment occupies the machine's link.
