@@ -27,24 +27,40 @@ func TestALongQueueIsKeptShort(t *testing.T) {
 	}
 }
 
-func TestADelayThatBeginsInACalmSetsNoLimit(t *testing.T) {
+// delayAtRandom is what a machine sees whose processors are starved.
+func (w *wire) delayAtRandom(length time.Duration) (offered float64) {
+	for range length / sampleEvery {
+		w.foreignDelay = time.Duration(w.random.IntN(60)) * time.Millisecond
+		some, _ := w.run(sampleEvery)
+		offered += some / float64(length/sampleEvery)
+	}
+	return offered
+}
+
+func TestADelayWithoutALossSetsNoLimit(t *testing.T) {
 	w := newWire("drops", 100_000, 10_000)
-	w.foreignDelay = 40 * time.Millisecond
-	for _, demand := range []float64{10_000, 80_000} {
-		w.demand = demand
-		if offered, _ := w.run(10 * time.Second); offered < 0.999*demand {
-			t.Errorf("%.0f of %.0f replies left", offered, demand)
-		}
+	w.demand = 80_000
+	if offered := w.delayAtRandom(10 * time.Second); offered < 0.999*w.demand {
+		t.Errorf("%.0f of %.0f replies left", offered, w.demand)
 	}
 }
 
-func TestADelayThatFewerRepliesDoNotEndIsBorneWithinTwoSeconds(t *testing.T) {
+func TestAnotherProgramsDropsAndDelayHoldNoSteadyLoadBack(t *testing.T) {
 	w := newWire("drops", 100_000, 10_000)
-	w.foreignDelay, w.demand = 40*time.Millisecond, 80_000
-	if offered, _ := w.run(2 * time.Second); offered < w.demand/2 {
-		t.Errorf("only %.0f replies a second left at first", offered)
+	w.run(time.Minute)
+	w.foreign = 0.02
+	if offered := w.delayAtRandom(20 * time.Second); offered < 0.999*w.demand || w.gauge.Limit() == 0 {
+		t.Errorf("%.0f of %.0f replies left, under a limit of %.0f", offered, w.demand, w.gauge.Limit())
 	}
-	if offered, _ := w.run(10 * time.Second); offered < 0.999*w.demand {
-		t.Errorf("%.0f of %.0f replies left", offered, w.demand)
+}
+
+func TestADelayThatFewerRepliesDoNotEndIsBorneWithinThreeSeconds(t *testing.T) {
+	w := newWire("drops", 100_000, 10_000)
+	w.demand = 300_000
+	w.run(5 * time.Second)
+	w.foreignDelay = 40 * time.Millisecond
+	w.run(3 * time.Second)
+	if _, through := w.run(10 * time.Second); through < 0.9*w.capacity {
+		t.Errorf("%.0f of %.0f replies left", through, w.capacity)
 	}
 }

@@ -71,8 +71,8 @@ func NewGauge(m Machine) *Gauge { return &Gauge{signs: signs{machine: m}} }
 
 // Limit returns the replies that may leave in a second, or 0 for any number.
 func (g *Gauge) Limit() float64 {
-	if g.limit == 0 || g.brake.limit == 0 {
-		return g.limit + g.brake.limit
+	if g.brake.limit == 0 {
+		return g.limit
 	}
 	return min(g.limit, g.brake.limit)
 }
@@ -94,7 +94,9 @@ func (g *Gauge) Tick(now time.Duration, sent, refusals uint64) (overflowed bool)
 	if !ok {
 		return false
 	}
-	if g.brake.take(now, s, s.rate > g.usual*surge || s.loss > 0 && s.lag == 0 || g.limit > 0 && s.rate >= g.limit*usedShare) {
+	if g.limit == 0 {
+		g.brake.idle(s)
+	} else if g.brake.take(s, g.knee) {
 		g.signs.beWary(now)
 	}
 	if g.heavySamples++; s.loss < heavyLoss {
@@ -106,6 +108,9 @@ func (g *Gauge) Tick(now time.Duration, sent, refusals uint64) (overflowed bool)
 	}
 	if s.lag > 0 && now < g.lossyUntil {
 		g.lossyUntil = now + lossyFor
+	}
+	if g.brake.limit > 0 {
+		g.suspicion = suspicion{} // a lossy path makes no queue
 	}
 	if g.suspicion.take(now, s) {
 		g.signs.links.acceptLoss(g.suspicion.segments)

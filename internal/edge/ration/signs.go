@@ -55,7 +55,7 @@ type sample struct {
 	answers, segments Packets       // as in Machine
 	delay             time.Duration // as in Machine
 	delayKnown        bool
-	stalled           bool          // most links wait to repeat a segment, so no sign of a loss would come from them
+	stalled           bool // most links wait to repeat a segment, so no sign of a loss would come from them
 }
 
 type signs struct {
