@@ -8,6 +8,8 @@
   After a second checkpoint the node starts, writes its own, and copies the rest.
 - **Second cause:** A source kept nothing for a copy. In a group that retained almost no log, the entries after each checkpoint were gone before they were asked for, and 5 of 16 moves never ended.
   A source now lends a copy its checkpoint and its log, as it does a backup, while its disk can spare the room. All 16 end, within 13 s: `TestAMoveEndsThoughItsGroupRetainsAlmostNoLog`. A source without that room is [still open](backup-chases-checkpoints.md).
+- **Third cause,** found by an independent test, by a model: After its second checkpoint the copy still took all old records first, and its source released the new ones meanwhile. With 100,000 gateways, a budget of 128 MiB and a link of 1.2 times the log's growth, a real move had not ended after 220 s. With the loan it took 196 s.
+  New entries now come first there too, and that move took 108 s, in one run. `TestASlowCopyDoesNotFallOffTheLogAfterItsSecondCheckpoint` takes 7 s, and 19 before.
 - **Found while fixing:** That node took its folder 1,300 bytes past a budget of 256 KiB, since nothing counted the summary. Spare segments and the reserve now make way for it.
 - **Test:** `TestAMoveEndsThoughItsLinkCarriesLittleMoreThanTheLogGrows`, and two planted bugs.
 

@@ -77,6 +77,22 @@ func TestAMoveEndsThoughItsLinkCarriesLittleMoreThanTheLogGrows(t *testing.T) {
 	}
 }
 
+// The source has little room to lend, so it releases what follows the second checkpoint unless the copy takes that first.
+func TestASlowCopyDoesNotFallOffTheLogAfterItsSecondCheckpoint(t *testing.T) {
+	t.Parallel()
+	p := planOf(3)
+	p.DiskBudget = 80 << 10
+	script(t, p, func(w *World, cast []*machine) {
+		stop := w.keepBusy(p.DiskBudget / 4)
+		w.runFor(3 * time.Second)
+		v := w.startMove(cast[1])
+		v.next.following.distance = 28 * ms
+		w.runFor(14 * time.Second)
+		w.expect(v.done, "it took over under load")
+		stop()
+	})
+}
+
 // The group writes more while a checkpoint crosses the link than it retains.
 func TestAMoveEndsThoughItsGroupRetainsAlmostNoLog(t *testing.T) {
 	t.Parallel()

@@ -34,7 +34,7 @@ func (f *Follower) catchUp(ctx context.Context, state State) (err error) {
 	}
 	if err == nil && state.Checkpoint > f.held.Checkpoint.Op {
 		if err = f.copyCheckpoint(ctx); err == nil {
-			_, err = f.copyHistory(ctx, state.Keep, never)
+			err = f.copyBothEnds(ctx, state)
 		}
 		if err == nil {
 			state, err = f.approach(ctx)
