@@ -15,6 +15,18 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
+// writePeriod adds readings, and returns the flags that replay just those.
+func (a *archiving) writePeriod(count int) string {
+	mark := func() string {
+		time.Sleep(2 * time.Millisecond) // records' times are whole milliseconds
+		defer time.Sleep(2 * time.Millisecond)
+		return time.Now().Format(time.RFC3339Nano)
+	}
+	since := mark()
+	a.write(count)
+	return "--since " + since + " --until " + mark()
+}
+
 func TestAHoledDiskIsSalvagedThoughOlderRecordsAreInTheArchive(t *testing.T) {
 	a, key := startEncryptedArchiving(t)
 	a.outgrowDisks()
@@ -37,7 +49,8 @@ func TestAHoledDiskIsSalvagedThoughOlderRecordsAreInTheArchive(t *testing.T) {
 	for holed := a.status(survivor).Op + 2; a.status(survivor).Checkpoint < holed; {
 		a.write(1)
 	}
-	a.write(2)
+	a.write(1) // whose time shows that the hole is older than the period
+	intact := a.writePeriod(2)
 	commits := a.commitsOfReadings()
 	a.agree()
 	localFloor := wire.Commit(a.status(survivor).Archive.LocalFloor)
@@ -72,6 +85,8 @@ func TestAHoledDiskIsSalvagedThoughOlderRecordsAreInTheArchive(t *testing.T) {
 	a.ready()
 	a.finishRestore()
 	a.expectReadingsOf("meters/", left)
+	a.expectReadingsOf("meters/ "+intact, a.readings[len(a.readings)-2:])
+	a.commandFails([]string{"consume", "alarms/", "--since", beforeAlarm, "--until", afterAlarm}, "--skip-released")
 	a.commandFails(argv("consume alarms/0/ --name alarms --timeout 50s"), "--skip-released")
 	a.command([]string{"backup", "--to", a.to, "--timeout", "50s"})
 	for _, prefix := range []string{"meters/", "alarms/"} {

@@ -69,8 +69,12 @@ func (w *Writer) ListArchive(ctx context.Context) (listed, whole bool, _ error) 
 	if err != nil {
 		return true, false, err
 	}
+	gaps, err := w.mereGaps(ctx, all, lost, read, found)
+	if err != nil {
+		return true, false, err
+	}
 	first, whole := map[int]string{}, len(lost) == 0
-	for _, entries := range slices.Backward(lost) {
+	for _, entries := range slices.Backward(lost.Without(gaps...)) {
 		first[entries.Group] = found.describeLack(entries, 0)
 	}
 	for group := 0; group < len(read) && found != nil; group++ {
@@ -86,6 +90,28 @@ func (w *Writer) ListArchive(ctx context.Context) (listed, whole bool, _ error) 
 	defer l.mu.Unlock()
 	l.lost, l.first = lost, first
 	return found != nil, whole, nil
+}
+
+// mereGaps returns the lost entries that a chain has, and that no hold or other store's reader needs. Unless missedBy names them, they cost
+// only earlier times of that chain, which is reported as its gap. Nothing could be given up to end a warning of their own.
+func (w *Writer) mereGaps(ctx context.Context, all *catalog.Catalog, lost archived.Claims, read []reading, found *stock) (gaps archived.Claims, _ error) {
+	if len(lost) == 0 || len(read) == 0 || slices.ContainsFunc(read, func(r reading) bool { return r.err != nil }) {
+		return nil, nil
+	}
+	holds, err := readHolds(ctx, w.store, all.Holds)
+	if IsDamage(err) {
+		return nil, nil
+	}
+	for _, ch := range all.Chains {
+		gaps = gaps.With(lost.Within(archived.Claim{Group: ch.Group, First: ch.First}).Before(ch.Head + 1)...)
+	}
+	for _, hold := range holds {
+		gaps = gaps.Without(hold.Claims...)
+	}
+	for group := range read {
+		gaps = gaps.Without(w.archive(all).lostCopies(all, group, read[group], found)...)
+	}
+	return gaps, err
 }
 
 // archive returns the writer's store for reading, with the damage that it knows of.

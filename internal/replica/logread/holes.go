@@ -57,19 +57,24 @@ func (v *View) lists(through wire.Commit) bool {
 }
 
 // meetHoles takes a query over the holes at its start, or refuses it there, and ends it at the next.
-func (q *Query) meetHoles(v *View) {
-	a := &q.Answer
+func (r *Reader) meetHoles(q *Query) error {
+	a, v := &q.Answer, &r.view
 	for _, h := range v.Discards.Holes.from(a.Through) {
 		end := min(h.Through, q.end)
 		switch {
 		case q.done || a.Through >= q.end:
-			return
+			return nil
 		case q.Set != nil: // a feed has no prefix to judge by, and its readers ask for themselves
 			q.refuse(wire.Truncated)
+			return nil
 		case a.Through < h.After:
 			q.end = min(q.end, h.After)
-			return
-		case v.lists(end) && v.Ledger.Quiet(q.Prefix, a.Through) >= end, h.Time != 0 && h.Time < q.Since && len(v.Falls) == 0:
+			return nil
+		}
+		switch unwanted, err := r.wantsNoneOf(q, h, end); {
+		case err != nil:
+			return err
+		case unwanted:
 			a.Through = end
 		case h.Moment > a.Accepted:
 			q.truncate(MayLack)
@@ -78,4 +83,23 @@ func (q *Query) meetHoles(v *View) {
 			a.Through, a.Released, a.Sure, a.Foretold, q.done = end, true, false, false, true
 		}
 	}
+	return nil
+}
+
+// wantsNoneOf reports whether a hole's records, through a commit number, are all of other prefixes or too old.
+// Its Time may be far later than they are, or unknown, so the entry that follows it is asked too.
+func (r *Reader) wantsNoneOf(q *Query, h Hole, end wire.Commit) (bool, error) {
+	v := &r.view
+	switch {
+	case v.lists(end) && v.Ledger.Quiet(q.Prefix, q.Answer.Through) >= end:
+		return true, nil
+	case q.Since <= 0:
+		return false, nil
+	case h.Time != 0 && h.Time < q.Since && len(v.Falls) == 0:
+		return true, nil
+	case h.Through < v.Floor: // it is of kept records, and the log there is gone
+		return false, nil
+	}
+	_, last, old, err := r.ageAt(h.Through+1, v.Commit, q)
+	return old && !slices.ContainsFunc(v.Falls, func(fall wire.Commit) bool { return h.After < fall && fall < last }), err
 }

@@ -83,7 +83,6 @@ func (q *Query) begin(v *View) {
 	if !q.Answer.Foreign && q.Holder != 0 && !v.Holds(&q.Fetch) {
 		q.refuse(wire.Fenced)
 	}
-	q.meetHoles(v)
 }
 
 // checkHistory refuses a query that begins or ends in another history.

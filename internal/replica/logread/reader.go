@@ -63,7 +63,11 @@ func (r *Reader) Serve(queries ...*Query) (err error) {
 			q.serveTrail(&r.view)
 		} else {
 			q.begin(&r.view)
-			if failed := r.judgeUntimed(q); failed != nil {
+			failed := r.meetHoles(q)
+			if failed == nil {
+				failed = r.judgeUntimed(q)
+			}
+			if failed != nil {
 				q.refuse(wire.RetryLater)
 				err = failed
 			}

@@ -51,9 +51,9 @@ type ForkError struct {
 }
 
 func (e *ForkError) Error() string {
-	return fmt.Sprintf("op %d is committed here, and the cluster has gone on without it, because more disks were absent, empty or old than it tolerates. "+
-		"This data folder may hold the only copy of acknowledged writes, so keep it. The cluster serves nobody until an operator salvages it, "+
-		"best from this folder, or confirms its disks. If that has been done, start the replica on an empty folder", e.Op)
+	return fmt.Sprintf("op %d is committed here, and the cluster has gone on without it. This data folder may hold the only copy of acknowledged writes, so keep it. "+
+		"If \"harrowgate status\" says STOPPED, more disks were absent, empty or old than the cluster tolerates: salvage it, best from this folder, or confirm its disks. "+
+		"If not, it has been salvaged, restored, promoted or confirmed without this folder: start the replica on an empty one", e.Op)
 }
 
 // Is makes it an [ErrDiverged], since starting again on the same data cannot help.
