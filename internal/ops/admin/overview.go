@@ -112,6 +112,9 @@ func (o Overview) Problem() string {
 		return o.DoubtsDisks()
 	}
 	awaited, remedy := slices.Clone(down), o.Remedy()
+	if remedy.Step == vsr.Wait && remedy.Replicas != 0 {
+		return o.advise(remedy) // the replicas' own reasons count those disks as lost
+	}
 	var reasons []string
 	for _, r := range o.Replicas {
 		if remedy.Step != vsr.Wait && !remedy.Voters.Has(r.Index) && !r.Absent() && !r.Opening {

@@ -22,13 +22,19 @@ func (o Overview) reports() []vsr.Report {
 			Damaged:    r.Damaged && r.KnownToLack(), // a mere copy may yet be confirmed: see DoubtsDisks
 			Inheriting: r.Lineups.Waiting && r.Op > 0, LastNumber: wire.Commit(r.LastNumber),
 		}
+		if r.isOfRelease070() && r.Status.Status == Recovering && slices.ContainsFunc(o.Replicas, Replica.hangs) {
+			reports[i].Waits = true // for that one's vote
+		}
 		if r.Whole {
 			reports[i].HoldsAll = wire.Commit(r.Commit)
-		} else if r.LatestFormat < int(wire.Format8) { // release 0.7.0 does not tell a gap from damage
+		} else if r.isOfRelease070() { // which does not tell a gap from damage
 			reports[i].Damaged = r.KnownToLack()
 		}
 		for _, peer := range r.Hinderers {
 			reports[i].Hinderers |= 1 << peer
+		}
+		for _, peer := range r.Joiners {
+			reports[i].Joiners |= 1 << peer
 		}
 		for peer, standing := range r.Standings {
 			reports[i].Excused |= vsr.Set(wire.Flag(standing.Excused, 1)) << peer
@@ -37,14 +43,35 @@ func (o Overview) reports() []vsr.Report {
 	return reports
 }
 
+func (r Replica) isOfRelease070() bool {
+	return !r.Absent() && !r.Opening && r.LatestFormat < int(wire.Format8)
+}
+
+func (r Replica) hangs() bool { return slices.Contains(r.Hinderers, r.Index) }
+
+// stopFirst says which of some replicas must be stopped before the others can start without them, or nothing.
+func (o Overview) stopFirst(absent []int) string {
+	hung := slices.DeleteFunc(slices.Clone(absent), func(i int) bool { return !o.Replicas[i].hangs() })
+	if len(hung) == 0 || !slices.ContainsFunc(o.Replicas, func(r Replica) bool { return r.isOfRelease070() && !slices.Contains(absent, r.Index) }) {
+		return ""
+	}
+	return fmt.Sprintf("first stop %s, since a disk hangs there, and replicas of release 0.7.0 start without no replica that they hear", ListReplicas(hung))
+}
+
 // advise puts a remedy into words. The command that starts without replicas may be for several groups, so a warning names that.
 func (o Overview) advise(remedy vsr.Remedy) (advice string) {
 	named := remedy.Replicas.List()
 	running := slices.DeleteFunc(slices.Clone(named), func(i int) bool { return o.Replicas[i].Absent() || o.Replicas[i].Opening })
 	switch remedy.Step {
 	case vsr.Wait:
-		return ""
+		if len(named) == 0 {
+			return ""
+		}
+		return fmt.Sprintf("wait for %s to finish copying the log, which needs no primary, and restart no replica meanwhile", ListReplicas(named))
 	case vsr.StartWithout, vsr.Replace:
+		if first := o.stopFirst(named); first != "" {
+			return first
+		}
 		advice = "start or replace " + ListReplicas(named)
 	case vsr.Reconnect:
 		return fmt.Sprintf("mend the connections between %s and the others, which must carry full-size packets; their logs may say why they fail", ListReplicas(named))

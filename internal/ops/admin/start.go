@@ -57,6 +57,9 @@ func (o Overview) CheckStartWithout(absent []int, seen uint64, by string) error 
 	if err := o.checkPresent(absent); err != nil {
 		return err
 	}
+	if first := o.stopFirst(absent); first != "" {
+		return errors.New(first)
+	}
 	lacking, newest := o.Lacking(absent), uint64(0)
 	for _, r := range o.Replicas {
 		if !slices.Contains(absent, r.Index) {

@@ -35,6 +35,8 @@ type Status struct {
 	// their disks hang, or they keep exiting. Damaged says that a cold start counts its own disk as a bad one.
 	Hinderers []int `json:"hinderers,omitempty"`
 	Damaged   bool  `json:"damaged,omitempty"`
+	// Joiners lists, likewise, those that have been admitted, and will count once they have copied the log.
+	Joiners []int `json:"joiners,omitempty"`
 	// Opening says that it is still checking its data folder, and knows nothing else yet.
 	Opening bool `json:"opening,omitempty"`
 	// Arriving says that this is a replica's new machine, which has yet to take over from the old.

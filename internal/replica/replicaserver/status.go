@@ -61,7 +61,7 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 		},
 	}
 	if s.Status != admin.Normal {
-		s.Hinderers, s.Damaged = node.Hinderers.List(), node.Damaged
+		s.Hinderers, s.Damaged, s.Joiners = node.Hinderers.List(), node.Damaged, node.Joiners.List()
 	}
 	if stats.Full && !node.DiskFull && node.Room.Shortage != budget.CheckpointShortage {
 		s.Log.FullBecause = admin.FullElsewhere

@@ -31,6 +31,14 @@ func (r *Replica) rosterNames(i int) bool {
 	return primary == nil || primary.Roster[i].Boot == r.peers[i].Boot
 }
 
+// joiners returns the peers whose present runs a member knows to be admitted, and that only have the log to copy. That needs no primary.
+func (r *Replica) joiners() Set {
+	return setOf(r.cfg.Replicas, func(i int) bool {
+		p := &r.peers[i]
+		return r.member() && r.live(i) && !p.Member && !p.Roomless && p.View == r.meta.View && r.roster[i].Boot == p.Boot
+	})
+}
+
 // join makes this run a member, by the entry that admits it.
 func (r *Replica) join(since Stamp) {
 	r.since, r.meta.Whole, r.meta.Replicas = since, true, r.cfg.Replicas

@@ -12,9 +12,9 @@ type Report struct {
 	Serves  bool // under a primary that commits
 	Waits   bool // for some other replica
 	// Lacks says that its disk is known to lack something, and Damaged that a cold start counts it as a bad one.
-	Lacks, Damaged     bool
-	Inheriting         bool // as in Status
-	Hinderers, Excused Set  // likewise
+	Lacks, Damaged              bool
+	Inheriting                  bool // as in Status
+	Hinderers, Excused, Joiners Set  // likewise
 	// Its log ends at LastNumber. If it is known to lack nothing, it has the committed log through HoldsAll.
 	LastNumber, HoldsAll wire.Commit
 }
@@ -37,7 +37,7 @@ type Step uint8
 
 // The steps. Each but the last is also done away with by mending the replicas that it names.
 const (
-	// Wait is for a group that works, or will by itself.
+	// Wait is for a group that works, or will by itself. Any replicas that it names must first finish copying the log.
 	Wait Step = iota
 	// StartWithout gives the others leave to start without the replicas.
 	StartWithout
@@ -62,6 +62,27 @@ type Remedy struct {
 
 // ChooseRemedy takes a Report of each of a group's replicas.
 func ChooseRemedy(reports []Report) Remedy {
+	now, later := remedyForDisks(reports), slices.Clone(reports)
+	var joining Set
+	for _, i := range now.Voters.List() {
+		if reports[i].HoldsAll != 0 {
+			joining |= reports[i].Joiners & now.Voters
+		}
+	}
+	if now.Step < BringBack || joining == 0 {
+		return now
+	}
+	for _, i := range joining.List() {
+		later[i].Lacks, later[i].Damaged = false, false
+	}
+	if remedy := remedyForDisks(later); remedy.Step >= BringBack {
+		return remedy
+	}
+	return Remedy{Step: Wait, Replicas: joining, Voters: now.Voters}
+}
+
+// remedyForDisks takes them to stay as they are.
+func remedyForDisks(reports []Report) Remedy {
 	size, voters := len(reports), mostVoters(reports)
 	among := func(is func(Report) bool) Set {
 		return voters & setOf(size, func(i int) bool { return is(reports[i]) })

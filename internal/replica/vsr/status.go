@@ -65,6 +65,8 @@ type Status struct {
 	Excused Set
 	// Hinderers are those that could not vote with it, and itself if its disk hangs.
 	Hinderers Set
+	// Joiners are those that it knows to be admitted, and that will count once they have copied the log.
+	Joiners Set
 	// Damaged says that a cold start counts its disk as a bad one.
 	Damaged bool
 	// Inheriting says that it is a new lineup's replica, and has yet to copy the rest of the earlier one's log.
@@ -88,7 +90,7 @@ func (r *Replica) Status() Status {
 		View: r.meta.View, Primary: -1, Run: r.boot, Member: r.member(), Counts: r.counts, LastNumber: r.log.head().Last,
 		Inheriting: r.awaitsFork() && r.log.head().Op > 0,
 		Head:       r.log.head().Op, Synced: r.writer.synced, Commit: r.commit, Applied: r.applier.finished,
-		Checkpoint: r.saver.current, Keep: r.meta.Keep, Peers: make([]PeerStatus, r.cfg.Replicas), Excused: r.excuses(),
+		Checkpoint: r.saver.current, Keep: r.meta.Keep, Peers: make([]PeerStatus, r.cfg.Replicas), Excused: r.excuses(), Joiners: r.joiners(),
 	}
 	for i := range s.Peers {
 		p := &r.peers[i]
@@ -190,7 +192,7 @@ func (r *Replica) stallReason() (reason string, absent []int) {
 func (s *Status) Report() Report {
 	report := Report{
 		Answers: true, Serves: s.State == StateNormal && len(s.Waiting) == 0, Waits: len(s.Waiting) > 0, Lacks: !s.Whole && s.Unchecked == 0,
-		Damaged: s.Damaged, Inheriting: s.Inheriting, Hinderers: s.Hinderers, Excused: s.Excused, LastNumber: s.LastNumber,
+		Damaged: s.Damaged, Inheriting: s.Inheriting, Hinderers: s.Hinderers, Excused: s.Excused, Joiners: s.Joiners, LastNumber: s.LastNumber,
 	}
 	if s.Whole {
 		report.HoldsAll = s.CommitNumber
