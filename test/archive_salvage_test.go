@@ -30,8 +30,13 @@ func (a *archiving) writePeriod(count int) string {
 func TestAHoledDiskIsSalvagedThoughOlderRecordsAreInTheArchive(t *testing.T) {
 	a, key := startEncryptedArchiving(t)
 	a.outgrowDisks()
+	var written uint64
 	a.eventually("the group has been offered a few volumes above its local floor", func() error {
-		a.write(1)
+		// If writes ran ahead of the backup, each volume would be proved as soon as it was offered.
+		if primary, err := a.Admin.Primary(a.ctx()); err == nil && len(primary.Backups) > 0 && uint64(primary.Backups[0].Copied) >= written {
+			a.write(16)
+			written = primary.Commit + 16
+		}
 		if list, _, err := a.Admin.Volumes(a.ctx()); err != nil || len(list.All()) < len(list.Proved())+4 {
 			return errors.Join(err, errors.New("it has not"))
 		}
