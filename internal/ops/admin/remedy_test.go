@@ -14,9 +14,10 @@ func stoppedGroup(replicas string) Overview {
 		if standings[i].Excused = letter < 'a'; strings.ContainsRune("xXhH", letter) {
 			hinderers = append(hinderers, i)
 		}
-		if letter == 'x' || letter == 'h' {
+		switch letter {
+		case 'x', 'h':
 			awaited = append(awaited, i)
-		} else if letter == 'j' {
+		case 'j':
 			joiners = append(joiners, i)
 		}
 	}
