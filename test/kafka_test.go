@@ -157,6 +157,7 @@ func (p *kafkaPeer) commit(group string, partition int32, offset int64) kafka.Co
 type kafkaRead struct {
 	values    []string
 	times     []int64
+	offsets   []int64
 	next, end int64
 	code      kafka.Code
 }
@@ -177,6 +178,7 @@ func (p *kafkaPeer) fetch(partition int32, read *kafkaRead, maxBytes int32) {
 			p.must(record.ReadFrom(records))
 			records = records[size+int(length):]
 			read.values, read.times = append(read.values, string(record.Value)), append(read.times, batch.FirstTimestamp+record.TimestampDelta64)
+			read.offsets = append(read.offsets, batch.FirstOffset+int64(record.OffsetDelta))
 		}
 	}
 }

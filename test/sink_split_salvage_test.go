@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"testing"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/pgtest"
 	"corvale.example/harrowgate/internal/proto/cursor"
+	"corvale.example/harrowgate/internal/proto/kafka"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -49,19 +49,51 @@ func TestASinkMergesNoEqualReadingsOfAGroupThatItDoesNotReadAgain(t *testing.T) 
 	o.expectPayloads([]string{nameThatMoves() + "0", nameThatMoves() + "0"})
 }
 
-// See journal/bugs/kafka-lacks-what-a-salvaged-parent-lost.md.
-func TestKafkaServesTheRecordsThatOnlyTheChildOfASalvagedGroupHas(t *testing.T) {
+// kafkaWithALostSplit salvages group 0 from a disk on which a consumer group has read all. It returns
+// what a gateway that moves has written between the copy of that disk and the split.
+func kafkaWithALostSplit(t *testing.T, beforeSalvage func(*kafkaPeer)) (p *kafkaPeer, unread []string) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	c.command(argv("kafka add meters --timeout 50s --prefix t --shares 1"))
+	c.store("first@group-0", 1)
+	p = c.kafkaPeer("billing").awaitTopic(0, 1)
+	p.expect("the first commit", p.commit("billing", 0, p.read(0, p.committed("billing", 0)).next), 0)
 	putBack := c.copyGroup(0)
-	written := c.store(nameThatMoves(), 1)
+	unread = c.store(nameThatMoves(), 3)
+	c.store("lost@group-0", 1)
 	c.splitFirstGroup()
+	beforeSalvage(p.awaitTopic(0, 2))
 	c.salvageParent(putBack)
-	c.expectConsumed("t", written...)
-	p := c.kafkaPeer("billing").awaitTopic(0, 2)
-	var shown error
-	if len(p.read(0, 0).values)+len(p.read(1, 0).values) == 0 {
-		shown = fmt.Errorf("no partition has %q, which consume prints", written)
-	}
-	knownbug.Expect(t, shown)
+	return p.awaitTopic(0, 2), unread
+}
+
+func TestKafkaServesTheRecordsThatOnlyTheChildOfASalvagedGroupHas(t *testing.T) {
+	var before kafkaRead
+	p, unread := kafkaWithALostSplit(t, func(p *kafkaPeer) {
+		before = p.sibling("job").readSome(0, p.committed("billing", 0), 1)
+		p.expect("a commit in the new group", p.commit("billing", 1, p.read(1, p.committed("billing", 1)).next), 0)
+	})
+	p.expect("a commit of the latest offset", p.commit("billing", 0, p.offsetAt(0, kafkaLatest)), kafka.PolicyViolation)
+
+	// A client with its own offsets goes on from one that it had before the salvage.
+	job := p.kafkaPeer("job")
+	job.expect("what it had", before.values, unread[:1])
+	job.expect("the rest", job.read(0, before.next).values, unread[1:])
+	job.expect("all", job.read(0, job.offsetAt(0, kafkaEarliest)).values, append([]string{"first@group-00"}, unread...))
+	job.expect("the new group's partition", job.read(1, 0).values, []string{})
+	job.expect("what follows a time", job.read(0, job.offsetAt(0, before.times[0])).values, unread)
+
+	// The consumer group gets again what it has fetched and not committed.
+	some := p.readSome(0, p.committed("billing", 0), 1)
+	p.expect("the first offset", some.next, before.next)
+	p.expect("a commit among them", p.commit("billing", 0, some.next), 0)
+	p.expect("the others", p.read(0, some.next).values, unread[1:])
+	p.nextEdge()
+	p.expect("after a restart", p.read(0, p.committed("billing", 0)).values, unread)
+
+	// Many clients commit only the offset after their last record.
+	last := p.read(0, 0).offsets
+	p.expect("a commit of the last", p.commit("billing", 0, last[len(last)-1]+1), 0)
+	later := p.store("later@group-0", 1)
+	p.nextEdge()
+	p.expect("after that commit", p.read(0, p.committed("billing", 0)).values, later)
 }

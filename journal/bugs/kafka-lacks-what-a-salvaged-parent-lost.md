@@ -1,10 +1,16 @@
-# Open: Kafka clients lack records that only the child of a salvaged group has
+# Kafka clients lacked records that only the child of a salvaged group has
 
 - **Found by:** an independent test, by a model.
 - **How it showed:** Group 0 was split, and then salvaged from an older disk. A consumer group never got 50 of the 260 readings that `consume` printed, and had no error.
 - **Cause:** Records from before a split are in the parent's partitions, and the salvage has lost those after its disk's end. The new group still has its own gateways' records of that time, and serves them to other readers. Its partitions begin at the split.
-- **Fix:** None was built. Two were considered.
-  Beginning the child's partitions at the parent's new end helps only a consumer group that has not read them, and they are served all through the parent's outage.
-  Serving that stretch in the parent's partitions from the child's log needs a hold across groups, since the position in the child passes it at the first fetch.
-- **Left to try:** have the salvage take the parent's missing log from the child's disks.
-- **Test:** `TestKafkaServesTheRecordsThatOnlyTheChildOfASalvagedGroupHas` is expected to fail.
+- **Fix:** A stream that comes to a split asks whether the parent's log has skipped that number. If so, it reads the skipped stretch from every group that descends from that split, and merges their gateways' records into the parent's partition (`kafkadoor/splice.go`).
+  Searches use the same streams, so a seek by time finds those records, and a commit that would pass them unfetched is refused. The rule goes by the skip alone, so it is the same after a restore or a promotion, and for clients without a group. No logged command has changed.
+  A position cannot rest at a skipped number. So a commit after the last such record is raised to where the partition goes on, and one among them goes back to the first.
+- **Not chosen:**
+  - Beginning the child's partitions at the parent's new end helps only a consumer group that has not read them. It also gives a record a second partition, and the manual's program tells repeats by partition and offset.
+  - Having the salvage take the missing log from the child's disks would need those disks, or a new way to copy from running replicas. It would not help a restore.
+- **What failed:** Reading the parent from a skipped number under the last shared view. A view ends where the next begins, so that place is refused too.
+- **Cost:** Each stream asks two more questions as it passes a split, and so does each commit of an offset from before one. Spliced records come 64 KiB at a time, and wait while the new group is down.
+- **Test:** `TestKafkaServesTheRecordsThatOnlyTheChildOfASalvagedGroupHas`. The first test's script now gets all 260.
+- **Still open:** A consumer group's position in the child passes the split at its first fetch there, whatever it has read of the parent. If no other reader holds those records, the child can delete them before the group gets them. The edge then logs that, and `HarrowgateKafkaClientMetLoss` fires, but the client gets no error.
+  Left to try: keep the position in the child at the split's inheritance until the coordinator has seen the parent's pass the split. That changes replicated state.

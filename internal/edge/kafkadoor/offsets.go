@@ -188,6 +188,9 @@ func (c *conn) store(ctx context.Context, cl *claim) {
 				*o.code = kafka.CoordinatorLoadInProgress
 			}
 		}
+		if *o.code == 0 {
+			*o.code = c.fitSpliced(ctx, cl, o)
+		}
 	})
 	for {
 		if cl.offsets = slices.DeleteFunc(cl.offsets, func(o offset) bool { return *o.code != 0 }); len(cl.offsets) == 0 {

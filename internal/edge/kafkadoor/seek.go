@@ -3,6 +3,7 @@ package kafkadoor
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -41,7 +42,11 @@ func (c *conn) search(ctx context.Context, p partition, from wire.Place, within 
 	lost := false
 	defer func() { f.lost = lost }()
 	for until == 0 || s.place.After < until {
-		m, r := s.readOne(ctx, within)
+		m, data := s.readOne(ctx, within)
+		var r wire.Record
+		if _, err := r.NextStamped(data); m.Count > 0 && err != nil {
+			m.Result = wire.RetryLater
+		}
 		lost = lost || m.Released
 		switch {
 		case m.Result == wire.Invalid && !m.Foreign && within.Until != 0: // the log has skipped that number
@@ -68,15 +73,13 @@ func (c *conn) search(ctx context.Context, p partition, from wire.Place, within 
 	return finding{place: s.place}, true
 }
 
-// readOne returns one answer, and the numbers of its first record.
-func (s *stream) readOne(ctx context.Context, m wire.Fetch) (d wire.Delivery, r wire.Record) {
+// readOne returns one answer, and a copy of its records.
+func (s *stream) readOne(ctx context.Context, m wire.Fetch) (d wire.Delivery, data []byte) {
 	for {
 		s.mu.Lock()
 		if a := s.next(); a != nil {
 			if d, s.asking = a.Delivery, false; a.Count > 0 {
-				if _, err := r.NextStamped(s.unread[0]); err != nil {
-					d.Result = wire.RetryLater
-				}
+				data = slices.Concat(s.unread...)
 			}
 			s.taken()
 		} else if !s.asking {
@@ -84,12 +87,12 @@ func (s *stream) readOne(ctx context.Context, m wire.Fetch) (d wire.Delivery, r 
 		}
 		s.mu.Unlock()
 		if d.Result != 0 {
-			return d, wire.Record{Commit: r.Commit, Time: r.Time}
+			return d, data
 		}
 		select {
 		case <-s.wake:
 		case <-ctx.Done():
-			return wire.Delivery{Result: wire.RetryLater}, r
+			return wire.Delivery{Result: wire.RetryLater}, nil
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package kafkadoor
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,6 +39,9 @@ type stream struct {
 	// replayUntil is the lowest position of its credential's groups, while it passes losses below that. No group has missed those.
 	replayUntil wire.Commit
 
+	// plain says that it reads only its own group's log.
+	plain bool
+
 	arrived atomic.Pointer[reads.Answer]
 
 	mu     sync.Mutex    // guards what follows
@@ -46,6 +50,10 @@ type stream struct {
 	asking bool          // an answer is on its way
 	answer *reads.Answer // that is being taken
 	unread [][]byte      // of its records
+	// splices says that it has come to a split of its group, so its answers are made by conn.splice until it is beyond.
+	splices bool
+	spliced chan *reads.Answer // for the one that is being made or taken, if any
+	cancel  context.CancelFunc // ends the making
 }
 
 // newStream returns nil if the partition cannot be read now. The stream signals wake when it has an answer.
@@ -94,6 +102,16 @@ func (*stream) Acked() uint64 { return 0 }
 
 // ask starts a read from the place. The caller holds s.mu, as for next and taken.
 func (s *stream) ask(m wire.Fetch) {
+	if s.splices = s.splices && s.atSplit(lastCommit); s.splices {
+		ctx, cancel := context.WithTimeout(context.Background(), patience)
+		spliced, place, had := make(chan *reads.Answer, 1), s.place, max(s.quiet, s.origin)
+		s.asking, s.spliced, s.cancel = true, spliced, cancel
+		go func() {
+			spliced <- s.conn.splice(ctx, s.partition, place, had, m)
+			nowait.Send(s.wake)
+		}()
+		return
+	}
 	if s.client == nil {
 		s.client = reads.NewClient(s)
 	}
@@ -105,18 +123,39 @@ func (s *stream) ask(m wire.Fetch) {
 	s.relay.Ask(s.client, &reads.Request{Fetch: m})
 }
 
+// atSplit reports whether the stream has yet to pass a split of its group, at a number through last.
+func (s *stream) atSplit(last wire.Commit) bool {
+	return !s.plain && s.conn.splitsWithin(s.group, max(s.place.After, s.quiet), last)
+}
+
 // next returns the answer that is to be taken, or nil if none has come.
 func (s *stream) next() *reads.Answer {
-	if s.answer == nil {
-		if s.answer = s.arrived.Swap(nil); s.answer != nil {
-			s.unread, s.head = s.answer.Records(), s.answer.Head
-		}
+	if s.answer != nil {
+		return s.answer
+	}
+	select {
+	case s.answer = <-s.spliced:
+	default:
+		s.answer = s.arrived.Swap(nil)
+	}
+	switch a := s.answer; {
+	case a == nil:
+	case s.spliced == nil && (a.Result == wire.OK && a.Through > s.place.After && s.atSplit(a.Through-1) || a.Foreign && s.atSplit(lastCommit)):
+		s.stop()
+		s.splices = true
+	default:
+		s.unread, s.head = a.Records(), a.Head
 	}
 	return s.answer
 }
 
 func (s *stream) taken() {
-	s.relay.Taken(s.answer)
+	if s.spliced != nil {
+		s.cancel()
+		s.spliced, s.asking = nil, false
+	} else {
+		s.relay.Taken(s.answer)
+	}
 	s.answer, s.unread = nil, nil
 }
 
@@ -124,14 +163,23 @@ func (s *stream) taken() {
 func (s *stream) release() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.client == nil {
-		return
+	if s.client != nil || s.spliced != nil {
+		s.stop()
+		nowait.Send(s.wake)
 	}
-	s.relay.Close(s.client)
-	if s.client, s.asking = nil, false; s.next() != nil {
+}
+
+// stop is release for a caller that holds s.mu.
+func (s *stream) stop() {
+	if s.client != nil {
+		s.relay.Close(s.client)
+		if s.answer == nil {
+			s.answer = s.arrived.Swap(nil)
+		}
+	}
+	if s.client, s.asking = nil, false; s.answer != nil || s.spliced != nil {
 		s.taken()
 	}
-	nowait.Send(s.wake)
 }
 
 func (s *stream) close() {
