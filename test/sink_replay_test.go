@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -114,6 +115,28 @@ func TestTheReplayThatASinkAdvisesAfterASplitHasEachGoneRecordOnce(t *testing.T)
 	o.awaitBackup(to)
 	replayed := strings.Fields(o.command(append([]string{"consume", "--from", to}, strings.Fields(flags)...)))
 	if !slices.Equal(slices.Sorted(slices.Values(replayed)), slices.Sorted(slices.Values(lost))) {
+		t.Errorf("with %s the replay has %q", flags, replayed)
+	}
+}
+
+func TestTheReplayThatASinkAdvisedBeforeASplitHasTheMovedGatewaysGoneRecords(t *testing.T) {
+	o, to := startCalm(t, local.Options{Replicas: 3, Edges: 1}).backOffice(), t.TempDir()
+	o.background("backup", "--follow", "--to", to)
+	o.awaitBackup(to)
+	meters := []*client.Client{o.client("meter@group-0", 1), o.client(nameThatMoves(), 1)}
+	o.publish(meters[0], "t/kept", "copied")
+	o.command(o.sink("t/"))
+	for i := range 4 {
+		o.publish(meters[i%2], "t/lost", fmt.Sprint("lost", i))
+		o.publish(meters[i%2], "t/kept", "kept")
+	}
+	o.command(argv("topics t/lost --delete --discard"))
+	_, advice := o.tryCommand(o.sink("t/")...)
+	_, flags, _ := strings.Cut(fmt.Sprint(advice), " --from BACKUP --json ")
+	o.splitGroup(0)
+	o.awaitBackup(to)
+	replayed := strings.Fields(o.command(append([]string{"consume", "t/", "--from", to}, strings.Fields(flags)...)))
+	if slices.Sort(replayed); fmt.Sprint(replayed) != "[lost0 lost1 lost2 lost3]" {
 		t.Errorf("with %s the replay has %q", flags, replayed)
 	}
 }

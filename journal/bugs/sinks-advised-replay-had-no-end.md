@@ -10,4 +10,5 @@
 - **Later:** an independent test, by a model, found that a share's replay had every share's records. It now has `--share`: `TestTheReplayThatAShareAdvisesHasNoOtherSharesRecords`.
 - **After a discard** the replay also had the records that remain among the lost ones. It now has `--only-gone`, which reads that stretch from the cluster and leaves those out: `TestTheReplayThatASinkAdvisesHasNoRecordsThatRemainAmongDiscardedOnes`. That replay needs the cluster, and must run before the sink has released the records that remained.
 - **After a split** while the sink was stopped, an independent test, by a model, found 364 of 1,708 replayed readings in the table too. The new group's gap had all its parent's gateways, and began at 1. It now has only its own, and `--after` gives its beginning: `TestTheReplayThatASinkAdvisesAfterASplitHasEachGoneRecordOnce`. After a salvage the sink looked for the gap from the old cluster's cursor, and found none.
+- **A split between the advice and the replay** then left out the moved gateways' records, 6 of 10 in an independent test, by a model. The fix above had made a span mean what its group serves today. The advice now says how many groups it knew, and the replay reads the cluster to its end if there are more: `TestTheReplayThatASinkAdvisedBeforeASplitHasTheMovedGatewaysGoneRecords`.
 - **Not chosen:** A `--commits` for each run of lost records could take millions. The discarded prefix would not cover a limit that spares some topics, and the cluster forgets it.

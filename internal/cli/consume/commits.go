@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"corvale.example/harrowgate/internal/backup"
@@ -11,12 +12,13 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// commitsFormat is that of --commits.
-const commitsFormat = "%d:%d-%d"
+// commitsFormat is that of --commits, which may leave out its number of groups.
+const commitsFormat = "%d/%d:%d-%d"
 
-// A commitSpan is one such flag. It has the records that its group serves, so those from before a split are only its own gateways'.
+// A commitSpan is one such flag. It has the records that its group served when the cluster had so many groups.
+// So those from before a split are only its own gateways', and a later split takes none away.
 type commitSpan struct {
-	group       int
+	group, of   int
 	first, last wire.Commit
 }
 
@@ -42,8 +44,14 @@ func chooseCommits(ctx context.Context, from *backup.Archive, flags []string, af
 	c = commitChoice{make([]commitSpan, len(flags)), all.Map}
 	for i, flag := range flags {
 		s := &c.spans[i]
-		if _, err := fmt.Sscanf(flag+"\n", commitsFormat+"\n", &s.group, &s.first, &s.last); err != nil || s.group < 0 || s.group >= len(all.Groups) {
-			return c, fmt.Errorf("--commits takes GROUP:FIRST-LAST, with a group below %d, and not %q", len(all.Groups), flag)
+		whole := flag
+		if !strings.Contains(flag, "/") {
+			whole = strings.Replace(flag, ":", fmt.Sprintf("/%d:", len(all.Groups)), 1)
+		}
+		if _, err := fmt.Sscanf(whole+"\n", commitsFormat+"\n", &s.group, &s.of, &s.first, &s.last); err != nil || s.group < 0 || s.group >= s.of {
+			return c, fmt.Errorf("--commits takes GROUP:FIRST-LAST or GROUP/GROUPS:FIRST-LAST, with a group below %d, and not %q", len(all.Groups), flag)
+		} else if s.of > len(all.Groups) {
+			return c, fmt.Errorf("--commits %s is of %d groups, and the backup has only %d so far", flag, s.of, len(all.Groups))
 		} else if plan, _ := all.Plan(s.group, time.Time{}); plan.Chain == nil || plan.Chain.Commit < s.last {
 			return c, fmt.Errorf("the backup has yet to copy commit %d of group %d", s.last, s.group)
 		}
@@ -67,6 +75,6 @@ func (c commitChoice) placeOf(had cursor.Cursor, group int) wire.Commit {
 func (c commitChoice) has(writer int, r *wire.Record) bool {
 	return len(c.spans) == 0 || slices.ContainsFunc(c.spans, func(s commitSpan) bool {
 		return s.first <= r.Commit && r.Commit <= s.last && c.groups.Writer(s.group, r.Commit) == writer &&
-			wire.Ownership{Map: c.groups, Group: s.group}.Serves(r.Commit, r.Credential, r.Topic)
+			wire.Ownership{Map: c.groups.Until(s.of), Group: s.group}.Serves(r.Commit, r.Credential, r.Topic)
 	})
 }

@@ -48,7 +48,9 @@ func (f *follower) readRemaining(cmd *cobra.Command, prefix string, within []com
 		for i := range batch.Records {
 			remaining.add(batch.Group, wire.Commit(batch.Records[i].Commit))
 		}
-		ahead = slices.DeleteFunc(ahead, func(s commitSpan) bool { return s.group == batch.ServedBy && s.last <= wire.Commit(batch.Through) })
+		ahead = slices.DeleteFunc(ahead, func(s commitSpan) bool { // after a later split, other groups serve some of a span
+			return s.group == batch.ServedBy && s.last <= wire.Commit(batch.Through) && batch.Groups <= s.of
+		})
 		if batch.CaughtUp || len(within) > 0 && len(ahead) == 0 {
 			return remaining, nil
 		}

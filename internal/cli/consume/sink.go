@@ -92,7 +92,7 @@ func replayCommand(cmd *cobra.Command, sink *client.ConsumerConfig, missed *post
 		command += " --after " + string(missed.From)
 	}
 	for _, gap := range missed.Gaps {
-		command += fmt.Sprintf(" --commits "+commitsFormat, gap.Group, gap.After+1, gap.Through)
+		command += fmt.Sprintf(" --commits "+commitsFormat, gap.Group, missed.Groups, gap.After+1, gap.Through)
 	}
 	command += " --only-gone"
 	for _, name := range []string{"dir", "edges", "credential"} {

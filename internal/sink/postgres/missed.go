@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -22,6 +23,8 @@ type MissedError struct {
 	Until time.Time
 	// Gaps has one for each group that has lost records. It is nil if those could not be found.
 	Gaps []Gap
+	// Groups is how many the cluster had as those were found.
+	Groups int
 	// From is the sink's cursor, if a gap's group has been split off since. That gap begins at its parent's place.
 	From client.Cursor
 }
@@ -67,6 +70,7 @@ func (s *sink) missed(ctx context.Context, conn *pgx.Conn, truncated error) *Mis
 	heard, groups := map[int]bool{}, 1
 	s.peek(ctx, s.progress.cursor, func(batch *client.Batch) bool {
 		group := batch.ServedBy
+		e.Groups = cmp.Or(e.Groups, batch.Groups)
 		if heard[group], groups = true, batch.Groups; batch.Released {
 			through[group], next[group] = s.lossEnd(ctx, batch), time.Time{}
 		}
@@ -76,7 +80,7 @@ func (s *sink) missed(ctx context.Context, conn *pgx.Conn, truncated error) *Mis
 		}
 		return true
 	})
-	if len(heard) < groups { // another may have lost more
+	if len(heard) < groups || e.Groups != groups { // another may have lost more, or a split has divided a gap meanwhile
 		return e
 	}
 	for _, group := range slices.Sorted(maps.Keys(through)) {
