@@ -254,22 +254,45 @@ func TestCohortsAreBoundedAndForgotten(t *testing.T) {
 		t.Errorf("there are %d cohorts", n)
 	}
 	w.pass(10 * usualSpan)
-	if cs := &w.core.commands.queue.cohorts; len(cs.list)+len(cs.byKey) != 0 {
+	if cs := &w.core.commands.queue.cohorts; len(cs.list)+len(cs.byKey)+len(cs.fleets) != 0 {
 		t.Errorf("%d cohorts are left", len(cs.list))
 	}
 }
 
-// The feeders reach their class of rate during the surge. See journal/bugs/steady-gateways-wait-beside-a-surge.md.
+// The feeders reach their class of rate after about 8 s: during the surge, or just before it.
 func TestSteadyGatewaysThatBeganJustBeforeASurgeDoNotWaitForIt(t *testing.T) {
 	slow.Skip(t)
 	t.Parallel()
-	feeders := &crew{prefix: "feeders/", count: 240, rate: 5, from: surgeAt - 6*time.Second}
-	overload(t, 12*time.Second, feeders, &crew{prefix: "video/", count: 10, rate: 200, surge: 600}, &crew{prefix: "meters/", count: 100, surge: 100})
-	var shown error
-	if p99 := feeders.p99(); p99 > 50*time.Millisecond {
-		shown = fmt.Errorf("the feeders' p99 was %v", p99)
+	for _, feeders := range []*crew{
+		{prefix: "feeders/", from: surgeAt - 3*time.Second},
+		{prefix: "feeders/", from: surgeAt - 6*time.Second},
+		{prefix: "feeders/", from: surgeAt - 9*time.Second, visit: true},
+		{prefix: "meters/", from: surgeAt - 5*time.Second, visit: true},
+		{prefix: "meters/", from: surgeAt - 8*time.Second},
+	} {
+		feeders.count, feeders.rate = 240, 5
+		overload(t, 12*time.Second, feeders, &crew{prefix: "video/", count: 10, rate: 200, surge: 600}, &crew{prefix: "meters/", count: 100, surge: 100})
+		most := map[string]time.Duration{"feeders/": 50 * time.Millisecond, "meters/": 100 * time.Millisecond}[feeders.prefix]
+		if p99 := feeders.p99(); p99 > most {
+			t.Errorf("feeders in %s that began %v before it had a p99 of %v", feeders.prefix, surgeAt-feeders.from, p99)
+		}
 	}
-	knownbug.Expect(t, shown)
+}
+
+// Its first steps are steady gateways that have just begun.
+func TestASurgeThatGrowsSlowlyTakesLittleFromThoseThatHaveLongBeenSteady(t *testing.T) {
+	slow.Skip(t)
+	t.Parallel()
+	for meters, fleets := range map[int]int{2000: 3, 4000: 1} {
+		crews := []*crew{{prefix: "meters/", count: meters, rate: 0.5}}
+		for i := range 9 {
+			crews = append(crews, &crew{prefix: letters(i%fleets) + "video/", count: 150, rate: 4, from: surgeAt - time.Duration(i-2)*2*time.Second})
+		}
+		overload(t, 12*time.Second, crews...)
+		if p99 := crews[0].p99(); p99 > 50*time.Millisecond {
+			t.Errorf("beside %d such fleets, %d meters had a p99 of %v", fleets, meters, p99)
+		}
+	}
 }
 
 func TestGatewaysThatResembleASurgingFleetDoNotWaitWithIt(t *testing.T) {

@@ -40,7 +40,7 @@ func (conn *Conn) LongWait(now time.Duration) *wire.Answer {
 // unless the whole queue would take less.
 func (q *queue) timeLeft(f *flow) time.Duration {
 	ahead := float64(max(f.turnAt-f.cohort.departed, 0))
-	return time.Duration(min(ahead/(f.cohort.speed+1), float64(q.bytes)/(q.cohorts.speed+1)) * float64(time.Second))
+	return time.Duration(min(ahead/(f.cohort.sent.speed+1), float64(q.bytes)/(q.cohorts.speed+1)) * float64(time.Second))
 }
 
 func (q *queue) noteMove(now time.Duration) {

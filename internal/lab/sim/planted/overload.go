@@ -1,6 +1,6 @@
 package main
 
-const longWait = "internal/edge/longwait.go"
+const longWait, cohorts = "internal/edge/longwait.go", "internal/edge/cohort.go"
 
 // overloadBugs break no promise, and cost throughput or time. So the simulator of speed must catch them, where it has the load for that.
 var overloadBugs = map[bug][]string{
@@ -18,6 +18,12 @@ var overloadBugs = map[bug][]string{
 		"edge/datagrams", "TestAStallThatHasEnded"),
 	{"overload: a heavy loss passes for room for dials", "internal/edge/accept/thin.go", "s.ofAll /= 2 * thinGrowth", ""}: unitTest(
 		"edge/accept", "TestAHeavyLossThinsDials"),
+	{"overload: a class of rate is left in a shortage", cohorts, "standing || q.cohorts.short", "standing"}: unitTest(
+		"edge", "TestSteadyGatewaysThatBegan"),
+	{"overload: a share stays with the class that its credentials have left", cohorts, "co.kin.right(&co.sent)", "co.sent.usual()"}: unitTest(
+		"edge", "TestSteadyGatewaysThatBegan"),
+	{"overload: a long history counts for nothing", cohorts, "max(co.usual/(cs.whole+1)/seniority, co.sent.mean/(cs.means+1))", "co.usual / (cs.whole + 1) / seniority"}: unitTest(
+		"edge", "TestASurgeThatGrowsSlowly"),
 	{"turns: a lost edge is awaited for half a minute", "internal/replica/gathering.go", "now < t.at+turnPatience", "now < t.at+turnPatience<<12"}: unitTest(
 		"lab/speedsim", "TestALostEdge"),
 	{"turns: a turn is never due", "internal/edge/uplink/cadence.go", "return c.due + doorLeeway", "return c.due + 64*turnPeriod"}: unitTest(
