@@ -20,3 +20,28 @@
 Counting only stalls mended that, but a surge with a silent loss then left a gap of 11 s. So repeats count for 10 s after the handshakes have repeated 8% of their segments too. The test is `TestLossyPathsLeaveNoDialUnanswered`.
 
 Further runs then had gaps of 3 to 31 s, with either kind of loss. By the code, few dials are accepted in a heavy loss, so the edge took that for room, and answered more. A heavy loss now halves the share that is answered, whatever the count. Four runs on a busy machine had longest gaps of 1.3 to 3.3 s, and steady gateways a p99 of 5 to 27 s. One, with a silent loss, ended with writes pending. The test of that last change is `TestAHeavyLossThinsDialsHoweverFewAreAccepted`.
+
+## A silent loss still stopped all writes
+
+Three later runs with `--limit silent` had gaps of 6, 13 and 50 s. In one that was traced, an edge sent 5,000 packets a second into an interface of 3,000, while its limit stayed near 200 dials a second.
+The open connections filled the interface. The gauge cut no lower than the rate of dials that had once been carried, and the links said ever less, since they backed off and then ended. The handshakes were repeating 35 to 50% of their segments all along.
+
+**Fix.** If handshakes repeat a fifth of their segments, and the links suffer too or have ended under a limit, that is a heavy loss of known size. The gauge of dials also takes the sign of delay, which can lower a limit that losses have set.
+
+The machine was very busy, and the load ran 9 to 19 s late, so these runs show only large differences. Every audit passed.
+
+| interface | rule | longest gap, s | steady gateways' p99, s |
+|---|---|---|---|
+| silent | before | 50, 6.1, 13 | never, 29, 23 |
+| | handshakes' repeats | 0.7, 0.5, 0.9 | 6.6, 2.7, 6.6 |
+| driver | before | 0.8 | 25 |
+| | handshakes' repeats | 0.6, 1.3 | 4.7, 9.3 |
+| | and delay | 0.2, 0.4 | 0.8, 1.0 |
+
+The silent interface has no queue, and delay did not help there: two of its three runs "before" had that sign.
+
+**Tests.** `TestDialsAreCutForAsLongAsHandshakesShowAHeavyLoss`, `TestGatewaysOwnLossyPathsLeaveNoDialUnanswered` and `TestDialsKeepALongQueueShort`.
+
+**Cost.** The handshakes' sign comes late, so the share falls too far, and few dials are answered for about 3 s after each heavy loss. A fleet whose own paths lose a fifth is thinned if the links between sites begin to lose packets too.
+
+**What remains.** With a silent loss, steady gateways still wait for seconds. Nothing limits the packets of connections that are already open.

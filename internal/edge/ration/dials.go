@@ -31,15 +31,22 @@ func (g Gauges) Probes(now time.Duration) bool {
 // DialLimit returns the dials that may be answered in a second, or 0 for any number.
 func (g Gauges) DialLimit() float64 { return g.dials.Limit() / packetsPerDial }
 
-// sharedLinks keeps the links' last counts for the second gauge, whose samples end in the same ticks.
+// sharedLinks keeps the links' last counts and delay for the second gauge, whose samples end in the same ticks.
 type sharedLinks struct {
 	Machine
-	last map[string]Packets
+	last       map[string]Packets
+	delay      time.Duration
+	delayKnown bool
 }
 
 func (s *sharedLinks) Links() map[string]Packets {
 	s.last = s.Machine.Links()
 	return s.last
+}
+
+func (s *sharedLinks) Delay() (time.Duration, bool) {
+	s.delay, s.delayKnown = s.Machine.Delay()
+	return s.delay, s.delayKnown
 }
 
 type dialSigns struct {
@@ -49,6 +56,6 @@ type dialSigns struct {
 
 func (s dialSigns) Links() map[string]Packets { return s.last }
 
-func (dialSigns) Delay() (time.Duration, bool) { return 0, false }
+func (s dialSigns) Delay() (time.Duration, bool) { return s.delay, s.delayKnown }
 
 func (s dialSigns) Answers() Packets { return s.handshakes() }

@@ -19,6 +19,8 @@ const (
 	drainLag, repeatLag = 50 * time.Millisecond, 250 * time.Millisecond
 	// Gateways are missing replies if missedShare of the recent answers are to writes that had been answered before.
 	missedShare, missedFading = 0.08, 0.6
+	// Handshakes that repeat handshakeLoss of their recent segments, and at least leastRepeats, show a heavy loss.
+	handshakeLoss, leastRepeats = 0.2, 5
 	// Links' repeats say nothing new for explainedFor after a refusal or a drop.
 	explainedFor = time.Second
 )
@@ -126,6 +128,8 @@ func (s *signs) tick(now time.Duration, sent, refusals uint64, usual float64, li
 		m.loss, s.explainedUntil = heavyLoss*float64(s.refused)/float64((s.ticks+1)/2), now+explainedFor
 	case dropped > 0 && busy:
 		m.loss, m.through, s.explainedUntil = dropped, m.rate*(1-dropped), now+explainedFor
+	case s.ofDials && busy && s.handshakesSuffer(now, limited):
+		m.loss, m.through = s.missed.share(), m.rate*(1-s.missed.share())
 	case repeated && (m.stalled || now < s.provedUntil || !s.ofDials):
 		m.loss, m.lag = s.links.loss(now, limited), repeatLag
 	}
@@ -137,6 +141,13 @@ func (s *signs) tick(now time.Duration, sent, refusals uint64, usual float64, li
 	m.stale = s.cutAt > 0 && s.began < s.cutAt+drainLag
 	s.began, s.sent, s.ticks, s.refused = now, sent, 0, 0
 	return m, true
+}
+
+// handshakesSuffer reports whether those show a heavy loss, and the links agree that the gateways' own paths are not to blame.
+// In such a loss the links say little: they wait ever longer to repeat a segment, and then end.
+func (s *signs) handshakesSuffer(now time.Duration, limited bool) bool {
+	return s.missed.share() >= handshakeLoss && s.missed.lost >= leastRepeats &&
+		(s.links.suffer(now) || s.links.stalled() || limited && len(s.links.hosts) == 0)
 }
 
 // dropped returns the share of packets that the replies' interface is now seen to have dropped, and whether
