@@ -115,7 +115,7 @@ Credentials that write alike form a **cohort**. A difference in any one of these
 
 | level | shares |
 |---|---|
-| among cohorts | In proportion to what each has sent in about the last 16 s, with an equal part besides. A priority cohort has as much again as all usually send. Time in which a cohort is kept waiting does not count, so a surge earns no right. |
+| among cohorts | In proportion to what each has sent in about the last 16 s, or [has lately been sending without a wait](bugs/steady-gateways-wait-beside-a-surge.md#the-fix), with an equal part besides. A priority cohort has as much again as all usually send. Time in which a cohort is kept waiting does not count, so a surge earns no right. |
 | among a cohort's credentials | Equal, by bytes. Requests of about the same size go in the order of their arrival. |
 
 On both levels, whoever asks for less than its share goes ahead of all who ask for more. So steady telemetry does not wait for meters that report together, and neither do steady meters for others of their fleet that upload a backlog.

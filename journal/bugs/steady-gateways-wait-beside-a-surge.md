@@ -1,4 +1,4 @@
-# Steady gateways wait for seconds beside a surge (open)
+# Steady gateways wait for seconds beside a surge
 
 **Found by** a drill.
 
@@ -25,4 +25,33 @@ The simulator of speed gives 7.8 s at scale 0.01, with the disks' `rate` at 200 
 
 None ended the wait, and each moved some of it to other steady gateways, or could. So none was kept.
 
-**Test.** `TestSteadyGatewaysThatBeganJustBeforeASurgeDoNotWaitForIt`, in `internal/edge`, is expected to fail. Its feeders wait for 6.1 s, and for 37 ms if they have 20 s of history.
+## The fix
+
+There were three causes, so no one rule had helped. A share needed 16 s of history. It stayed with the class of rate that its credentials had left. And credentials changed class in the midst of the surge.
+
+- A speed that has been carried without waiting for about 2 s counts as usual.
+- What a fleet usually sends, and its cohorts no longer use, goes to those of them that have grown without waiting.
+- Nobody rises to another class while any cohort is kept waiting.
+- A part of the 16 s means counts 1.3 times as much as any other claim.
+
+These are p99s at one simulated edge, with one seed, on which the 1.3 was also chosen. The feeders began 3 to 10 s before the surge. The meters have long been steady, at a quarter or half of the capacity, beside a surge that grows over 16 s.
+
+| rules | feeders | meters |
+|---|---|---|
+| before | 4 to 6 s, from 4 s on | 20 to 75 ms |
+| the third alone | up to 4.3 s | |
+| the first and third | up to 4.5 s | |
+| the first three | up to 42 ms | up to 5.7 s |
+| a young fleet's mean is taken over its age, in place of the first | up to 1.9 s | up to 7.4 s |
+| the first three, and a cohort that does not wait weighs double | up to 23 ms | up to 7.0 s |
+| all but the third | up to 3.9 s | up to 112 ms |
+| **all four** | up to 39 ms | up to 224 ms |
+
+The last row was measured with the long means' weights multiplied by 1.3. That let more writes pass the queue, and one seed of `TestAPrimaryStaysWhenAnotherWouldMeetTheSameLimit` changed its primary twice. The other weights are now divided instead, and one case of feeders has 58 ms.
+That test is close to its limit: before this change, another seed had its second handover 0.9 s after the test's end.
+
+**Tests.** `TestSteadyGatewaysThatBeganJustBeforeASurgeDoNotWaitForIt` and `TestASurgeThatGrowsSlowlyTakesLittleFromThoseThatHaveLongBeenSteady`.
+
+**Cost.** A newcomer's equal part is a little smaller. A busy gateway that begins during an overload stays in the lowest class until that ends.
+
+**What remains.** The drill with slow disks has not run again, and its second cause stands. The shares of the [ration](../rationing-replies.md) still need 16 s of history.
