@@ -305,3 +305,16 @@ func TestGatewaysThatResembleASurgingFleetDoNotWaitWithIt(t *testing.T) {
 	}
 	knownbug.Expect(t, shown)
 }
+
+// They use seven eighths of it, as they may in a cluster that has lost a site.
+func TestSteadyGatewaysThatUseMostOfTheCapacityDoNotWaitForASurge(t *testing.T) {
+	slow.Skip(t)
+	t.Parallel()
+	meters := &crew{prefix: "meters/", count: 7000, rate: 0.5}
+	overload(t, 8*time.Second, meters, &crew{prefix: "a/", count: 100, surge: 100}, &crew{prefix: "b/", count: 100, surge: 100})
+	var shown error
+	if p99 := meters.p99(); p99 > 500*time.Millisecond {
+		shown = fmt.Errorf("their p99 was %v", p99)
+	}
+	knownbug.Expect(t, shown)
+}

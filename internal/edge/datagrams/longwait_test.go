@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -120,4 +121,18 @@ func TestAStallThatHasEndedIsNotNamedAsAWait(t *testing.T) {
 	if results, wait := g.results(); len(results) != 0 {
 		t.Errorf("behind about a second of work, it heard %v and was to wait %v", results, wait)
 	}
+}
+
+// Nothing calls back a gateway that has been told to wait.
+func TestAGatewayInALongQueueWouldSoonLeaveAnEdgeThatDied(t *testing.T) {
+	b := crowd(t, 400, false)
+	b.trips(200)
+	g := b.gateway("meter/last")
+	b.arrive(g.seal(write("meter/last", 1)))
+	b.trips(1)
+	var shown error
+	if _, wait := g.results(); wait > 5*time.Second {
+		shown = fmt.Errorf("it sends nothing for at least %v", wait)
+	}
+	knownbug.Expect(t, shown)
 }
