@@ -2,9 +2,12 @@ package test
 
 import (
 	"fmt"
+	"slices"
+	"syscall"
 	"testing"
 
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/pgtest"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -99,4 +102,32 @@ func TestANewSinkLeavesAnotherReadersPositionOfItsName(t *testing.T) {
 	for range 2 {
 		o.commandFails(o.sink("--share", "0/2"), "another prefix")
 	}
+}
+
+// A service manager restarts the undivided sink for as long as nobody has disabled it.
+func TestASinkThatIsRefusedEndsNoSessionOfTheOneThatRuns(t *testing.T) {
+	o := calmBackOffice(t)
+	o.follow("--share", "0/2")
+	const sessions = "SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND mode = 'ShareLock'"
+	o.awaitSQL("SELECT FROM harrowgate_sinks WHERE shares = 2")
+	before := pgtest.Column[int](o.db, sessions)
+	o.commandFails(o.sink(), "divided into 2 shares")
+	o.commandFails(o.sink("--share", "0/3"), "divided into 2 shares")
+	o.commandFails(o.sink("other/", "--share", "0/2"), "a name keeps both")
+	if after := pgtest.Column[int](o.db, sessions); len(before) != 1 || !slices.Equal(after, before) {
+		t.Errorf("its session was %v, and is %v", before, after)
+	}
+}
+
+func TestASinkThatIsFrozenInACopyDoesNotBlockItsDivision(t *testing.T) {
+	o := calmBackOffice(t)
+	o.onEachRow("PERFORM pg_sleep(3600) WHERE current_setting('application_name') = 'frozen'")
+	stored, frozen := o.store("a", 3), o.follow("--dsn", o.db.DSN+" application_name=frozen")
+	o.awaitSQL("SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
+	o.must(frozen.Process.Signal(syscall.SIGSTOP))
+	o.command(o.sink("--share", "1/2", "--timeout", "30s")) // which is before the server ends that COPY
+	o.command(o.sink("--share", "0/2"))
+	o.must(frozen.Process.Signal(syscall.SIGCONT))
+	o.expectEnd(frozen, 1)
+	o.expectPayloads(stored)
 }

@@ -1,11 +1,17 @@
 package test
 
 import (
+	"crypto/rand"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
+	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/pgtest"
+	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/cursor"
 	"corvale.example/harrowgate/internal/proto/kafka"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -52,7 +58,7 @@ func TestASinkMergesNoEqualReadingsOfAGroupThatItDoesNotReadAgain(t *testing.T) 
 // kafkaWithALostSplit salvages group 0 from a disk on which a consumer group has read all. It returns
 // what a gateway that moves has written between the copy of that disk and the split.
 func kafkaWithALostSplit(t *testing.T, beforeSalvage func(*kafkaPeer)) (p *kafkaPeer, unread []string) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
 	c.command(argv("kafka add meters --timeout 50s --prefix t --shares 1"))
 	c.store("first@group-0", 1)
 	p = c.kafkaPeer("billing").awaitTopic(0, 1)
@@ -96,4 +102,59 @@ func TestKafkaServesTheRecordsThatOnlyTheChildOfASalvagedGroupHas(t *testing.T) 
 	later := p.store("later@group-0", 1)
 	p.nextEdge()
 	p.expect("after that commit", p.read(0, p.committed("billing", 0)).values, later)
+}
+
+// Each log gives its part in several pieces, and the second split's group has split again.
+func TestKafkaMergesTheRecordsOfAllGroupsThatDescendFromASalvagedOne(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c.command(argv("kafka add meters --timeout 50s --prefix t --shares 1"))
+	p := c.kafkaPeer("billing").awaitTopic(0, 1)
+	p.committed("billing", 0)
+	putBack, groups := c.copyGroup(0), &wire.Map{Roots: 1, Splits: []wire.GroupSplit{{}, {}, {Parent: 2}}}
+	var meters [4]*client.Client // by the group that each ends in
+	for i := 0; slices.Contains(meters[:], nil); i++ {
+		if name := fmt.Sprint("meter", i); meters[wire.Owner(groups, name)] == nil {
+			meters[wire.Owner(groups, name)] = c.client(name, 1)
+		}
+	}
+	var want []string
+	write := func(owners ...int) {
+		for i := range 12 * len(owners) {
+			want = append(want, fmt.Sprint(len(want)))
+			c.publish(meters[owners[i%len(owners)]], "t", want[len(want)-1]+strings.Repeat(" ", 10<<10))
+		}
+	}
+	write(1, 2, 3)
+	c.splitGroup(0)
+	write(2, 3)
+	c.splitGroup(0, "--into", "2")
+	c.splitGroup(2)
+	c.salvageParent(putBack)
+	p.awaitTopic(0, 4)
+	p.expect("the parent's partition", strings.Fields(strings.Join(p.read(0, p.committed("billing", 0)).values, "")), want)
+}
+
+// See journal/bugs/kafka-lacks-what-a-salvaged-parent-lost.md.
+func TestASplitsNewGroupKeepsTheRecordsThatAKafkaGroupHasYetToReadInTheParent(t *testing.T) {
+	p, unread := kafkaWithALostSplit(t, func(p *kafkaPeer) {
+		p.expect("a commit in the new group", p.commit("billing", 1, p.read(1, p.committed("billing", 1)).next), 0)
+		filler, payload := p.client(nameThatMoves(), 1), make([]byte, 128<<10)
+		p.eventually("the new group has deleted its first log", func() error {
+			for range 16 {
+				_, _ = rand.Read(payload)
+				p.publish(filler, "filler", string(payload))
+			}
+			p.command(argv("consume filler --name filler --skip-released"))
+			if served := p.command(argv("consume t --skip-released")); strings.Contains(served, nameThatMoves()) {
+				return fmt.Errorf("consume prints %q", served)
+			}
+			return nil
+		})
+		p.must(filler.Close(p.ctx()))
+	})
+	var shown error
+	if got := p.read(0, p.committed("billing", 0)); !slices.Equal(got.values, unread) {
+		shown = fmt.Errorf("the consumer group gets %q, with the code %d", got.values, got.code)
+	}
+	knownbug.Expect(t, shown)
 }

@@ -105,14 +105,16 @@ func (p *progress) take(ctx context.Context, conn *pgx.Conn, w watchdog, config 
 
 // endPredecessor ends the session that has the row, unless that is a newer copy's. A session whose sink is frozen or cut off
 // in the middle of a COPY would keep its locks for hours. Each session is known by the advisory lock on its run.
+// A sink that will divide the rows ends all their sessions, and one that checkOthers will refuse ends none.
 func (p *progress) endPredecessor(ctx context.Context, conn *pgx.Conn) error {
 	target, err := p.target.find(ctx, conn)
 	if err == nil {
 		_, err = conn.Exec(ctx, `
 			WITH runs AS (SELECT pid, (classid::bigint << 32) + objid::bigint AS held FROM pg_locks WHERE locktype = 'advisory' AND objsubid = 1)
 			SELECT pg_terminate_backend(pid) FROM pg_stat_activity JOIN runs USING (pid), `+Table{target.Schema, progressTable}.String()+`
-			WHERE name = $1 AND share = $2 AND (run <= $3 OR $3 = 0) AND datname = current_database() AND pid <> pg_backend_pid() AND held = run`,
-			p.name, p.share.Index, p.run)
+			WHERE name = $1 AND prefix = $4 AND target = $5 AND (shares = $6 AND share = $2 OR $3::bigint = 0 AND shares < $6 AND $6 % greatest(shares, 1) = 0)
+			AND (run <= $3 OR $3 = 0) AND datname = current_database() AND pid <> pg_backend_pid() AND held = run`,
+			p.name, p.share.Index, p.run, p.prefix, target.Name, p.share.Count)
 	}
 	// There is no predecessor without the tables. One of another user ends by itself, or by its idle timeout.
 	if errors.Is(err, pgx.ErrNoRows) || hasCode(err, undefinedTable, insufficientPrivilege) {
