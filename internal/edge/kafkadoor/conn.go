@@ -62,6 +62,8 @@ type conn struct {
 
 	mu      sync.Mutex
 	entered map[*hub.Hub]*edge.Conn
+	// splicing has the goroutines that make streams' answers, which may enter further groups.
+	splicing sync.WaitGroup
 
 	streams map[partition]*stream
 	wake    chan struct{} // a stream has an answer
@@ -106,6 +108,7 @@ func (d *Door) serve(ctx context.Context, secure *tls.Conn, socket *accept.Socke
 	for _, s := range c.streams {
 		s.close()
 	}
+	c.splicing.Wait()
 	for h, entered := range c.entered {
 		h.Core.ClosedFor(h.Lock(), entered, why)
 		h.Unlock()

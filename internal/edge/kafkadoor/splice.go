@@ -51,7 +51,7 @@ func (c *conn) heirs(ctx context.Context, p partition, reach wire.Commit) (heirs
 		}
 		// With Until, the replicas do not take the question for a client that has seen a lost history.
 		switch probe := c.readPiece(ctx, p, wire.Place{After: split.At}, wire.Fetch{Until: split.At + 1, Limit: 1}); {
-		case probe.Result == wire.RetryLater:
+		case probe.Result == wire.RetryLater && !probe.Archived: // a skipped number is refused without the store
 			return nil, false
 		case probe.Foreign && probe.SurelyForeign():
 			heirs = append(heirs, heir{group, probe.Floor, split.At})
@@ -170,7 +170,7 @@ func (c *conn) fitSpliced(ctx context.Context, cl *claim, o offset) kafka.Code {
 		return 0
 	}
 	probe := c.readPiece(ctx, o.partition, wire.Place{After: after}, wire.Fetch{Until: after + 1, Limit: 1})
-	if probe.Result == wire.RetryLater {
+	if probe.Result == wire.RetryLater && !probe.Archived {
 		return kafka.CoordinatorLoadInProgress
 	} else if !probe.Foreign || !probe.SurelyForeign() {
 		return 0

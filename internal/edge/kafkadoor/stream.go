@@ -106,10 +106,10 @@ func (s *stream) ask(m wire.Fetch) {
 		ctx, cancel := context.WithTimeout(context.Background(), patience)
 		spliced, place, had := make(chan *reads.Answer, 1), s.place, max(s.quiet, s.origin)
 		s.asking, s.spliced, s.cancel = true, spliced, cancel
-		go func() {
+		s.conn.splicing.Go(func() {
 			spliced <- s.conn.splice(ctx, s.partition, place, had, m)
 			nowait.Send(s.wake)
-		}()
+		})
 		return
 	}
 	if s.client == nil {
