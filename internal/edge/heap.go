@@ -7,6 +7,7 @@ const (
 	timerHeap = iota
 	queueHeap
 	flowHeap
+	passedOverHeap
 	heapCount
 )
 
