@@ -7,7 +7,6 @@ const (
 	timerHeap = iota
 	queueHeap
 	flowHeap
-	passedOverHeap
 	heapCount
 )
 

@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"corvale.example/harrowgate/internal/base/knob"
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -31,9 +30,6 @@ func (conn *Conn) LongWait(now time.Duration) *wire.Answer {
 		return nil
 	}
 	wait := min(2*cs.queueTime(now, f.cohort), (cs.queue.timeLeft(f)+lostAnswer)*2/3, maxQueuedHint)
-	if knob.Name > 0 && cs.queue.thrifty && !f.cohort.priority && f.cohort.writesRarely() && now-cs.queue.movedAt < 100*time.Millisecond && f.cohort.isStanding(now) && now-f.cohort.waitingSince > 500*time.Millisecond {
-		return cs.later(&f.last.summary, max(wait, knob.Name))
-	}
 	if wait <= shortWait {
 		return nil
 	}
@@ -61,10 +57,8 @@ func (cs *commands) queueTime(now time.Duration, co *cohort) (wait time.Duration
 	if co.priority || now-cs.queue.movedAt > stalledAfter {
 		return 0
 	}
-	for _, cred := range [...]*credential{co.flows.first(), co.passedOver.first()} {
-		if cred != nil {
-			wait = max(wait, now-cred.flow.first.arrived)
-		}
+	if cred := co.flows.first(); cred != nil {
+		wait = now - cred.flow.first.arrived
 	}
 	return min(wait, now-cs.queue.movingSince, cs.uplink.Takes(cs.queue.bytes))
 }

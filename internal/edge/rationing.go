@@ -2,7 +2,6 @@ package edge
 
 import (
 	"cmp"
-	"corvale.example/harrowgate/internal/base/knob"
 	"time"
 
 	"corvale.example/harrowgate/internal/edge/ration"
@@ -16,8 +15,6 @@ const windowTime = 500 * time.Millisecond
 type rationing struct {
 	ration *ration.Ration // nil without a door for datagrams
 	all    ration.Claimants
-	held   heldRate
-	tell   bool
 }
 
 // Claimants returns those of this Core's cohorts.
@@ -25,8 +22,7 @@ func (c *Core) Claimants() ration.Claimants { return c.commands.queue.cohorts.cl
 
 // SetRation is due with each tick of the door, which gives the sum of all its Cores' Claimants.
 func (c *Core) SetRation(now time.Duration, r *ration.Ration, all ration.Claimants) {
-	c.rationing.ration, c.rationing.all = r, all
-	if c.reviewThrift(now); r.Short() {
+	if c.rationing = (rationing{r, all}); r.Short() {
 		c.Uplink.ShortOfPackets(now)
 	}
 }
@@ -35,7 +31,7 @@ func (c *Core) SetRation(now time.Duration, r *ration.Ration, all ration.Claiman
 // Priority credentials are never ignored. Nor are requests that free resources or confirm commands.
 func (c *Core) ignores(now time.Duration, conn *Conn, r *Request) bool {
 	cred, all := conn.credential, c.rationing.all
-	if !conn.visits || r.quiet || !c.rationing.ration.Applies() && !(knob.Tell > 0 && c.commands.queue.thrifty) {
+	if !conn.visits || r.quiet || !c.rationing.ration.Applies() {
 		return false
 	}
 	if r.kind != wire.KindSubmit || conn.identity.Priority {
@@ -44,7 +40,7 @@ func (c *Core) ignores(now time.Duration, conn *Conn, r *Request) bool {
 	}
 	f, share := &cred.flow, &c.commands.queue.cohortOf(conn, r).share
 	if f.ignoredSince != 0 && now-f.ignoredAt < windowTime && cred.order.next != 0 && r.first > cred.order.next {
-		f.ignoredAt, c.rationing.tell = now, false
+		f.ignoredAt = now
 		return true // it could only be answered gap
 	}
 	since := cmp.Or(f.ignoredSince, now)
@@ -52,13 +48,7 @@ func (c *Core) ignores(now time.Duration, conn *Conn, r *Request) bool {
 	if cred.pending > 0 {
 		waited = longestIgnored // the rest of a window is of most use now
 	}
-	co := c.commands.queue.cohortOf(conn, r)
-	long := knob.Bound > 0 && cred.pending == 0 && co.bytes > 0 && now-c.commands.queue.movedAt < 300*time.Millisecond && float64(c.Uplink.Takes(co.bytes)) > float64(knob.Bound)*(1+float64(waited)/float64(waited+4*time.Second))
-	c.rationing.tell = false
-	if long && knob.Tell > 0 && (!c.rationing.ration.Applies() || c.rationing.ration.Spare()) {
-		c.rationing.ration.Spend(nil, 1)
-		c.rationing.tell = true
-	} else if !long && (!c.rationing.ration.Applies() || c.rationing.ration.Admits(now, share, all, waited)) {
+	if c.rationing.ration.Admits(now, share, all, waited) {
 		f.ignoredSince = 0
 		c.rationing.ration.Spend(share, 1)
 		return false
@@ -75,7 +65,6 @@ func (conn *Conn) CountReplies(more int) {
 	if co := conn.credential.flow.cohort; co != nil {
 		share = &co.share
 	}
-	conn.Core().rationing.held.count += more
 	conn.Core().rationing.ration.Spend(share, more)
 }
 
@@ -83,5 +72,5 @@ func (conn *Conn) CountReplies(more int) {
 // That is so after a pause, when the gateway is slower to repeat it.
 func (conn *Conn) CanAwaitAnswer() bool {
 	cred := conn.credential
-	return conn.Core().commands.queue.thrifty && conn.identity.Speaks >= wire.Format5 && cred.flow.habit.bytes <= float32(cred.pendingBytes)
+	return conn.Core().rationing.ration.Thrifty() && conn.identity.Speaks >= wire.Format5 && cred.flow.habit.bytes <= float32(cred.pendingBytes)
 }

@@ -118,7 +118,7 @@ func (cs *commands) pause(f *flow) time.Duration {
 	if f.bytes < pauseBytes {
 		return 0
 	}
-	half := cs.uplink.Takes(min(f.bytes*(f.cohort.flows.Len()+f.cohort.passedOver.Len()), f.cohort.bytes)) / 2
+	half := cs.uplink.Takes(min(f.bytes*f.cohort.flows.Len(), f.cohort.bytes)) / 2
 	if half < minPause {
 		return 0
 	}

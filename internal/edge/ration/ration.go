@@ -97,8 +97,3 @@ func (r *Ration) Admits(now time.Duration, s *Share, all Claimants, ignoredFor t
 	r.ignored.Store(true)
 	return false
 }
-
-// Spare is for a trial.
-func (r *Ration) Spare() bool {
-	return float64(r.left.Load()) > worth(r.rate.Load(), 20*time.Millisecond)
-}
