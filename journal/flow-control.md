@@ -46,4 +46,4 @@ Whatever has entered the primary's pipeline (the log, the quorum and the state m
 
 The primary gives each edge a **grant**: the bytes that it may have unanswered. It aims for trips through the pipeline that take a quarter longer than in an empty one, plus 10 ms. Where an empty one takes over 5 ms, as between sites, trips vary more, and it allows up to 20 ms more.
 While trips are quicker it raises the grants of edges that have writes waiting, up to twice in each trip. While they are slower it lowers all grants. Edges with writes waiting come to have equal grants, and any other keeps three times what it uses.
-When trips stay slow, and now and then in a long overload, it cuts all grants for two trips to measure the empty pipeline again. A new primary goes on from the grants that the edges hold. If its first trip takes over 5 ms, it measures three before it changes any.
+When trips stay slow, when [grants keep being cut](bugs/grants-fell-to-their-floor.md), and now and then in a long overload, it cuts all grants for two trips to measure the empty pipeline again. A new primary goes on from the grants that the edges hold. If its first trip takes over 5 ms, it measures three before it changes any.

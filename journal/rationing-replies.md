@@ -74,7 +74,7 @@ A failover at 150,000 writes a second harmed neither version: the p99 was 225 ms
 
 1. **These interfaces delay packets long before they drop them.** At the limit that drops give, about 110,000 replies a second, a round trip between two servers took 20 to 35 ms, against 5 in a calm. With the limit fixed at 62,000 it took 7 to 13 between the two sounder machines.
    The primary takes longer trips for a queue in its pipeline, and cuts the grants: to 90 to 450 kB in one dip, against 8 MB when the rate was highest. The gauge needs a sign of delay.
-   TCP's smoothed round trip rose by 12 to 30 ms, but delayed acknowledgements add 14 to it on an idle link, and the probes would add more. It was not built.
+   TCP's smoothed round trip rose by 12 to 30 ms, but delayed acknowledgements add 14 to it on an idle link. [The path tests](#a-sign-of-delay) give that sign now.
 2. **Ignored gateways fill the way in.** In one overload the gateways sent 1.15 million packets a second, and the servers got a third of them. That loss spares no priority credential, which is why commands waited longer than in 0.7.0's better run.
    Only `retry_later` quiets a deployed gateway. An edge would have to tell a full way in from a full way out, and then spend replies on it. The clients' own back-off was not changed.
 
@@ -82,6 +82,57 @@ A failover at 150,000 writes a second harmed neither version: the p99 was 225 ms
 
 **The questions,** written before the machines were started. First, on two idle servers and a few senders: how do the delay and the loss of a stream depend on the datagrams that its host sends and receives? No rig can model these interfaces without that.
 Then, on the same three servers and seventeen load machines: does a sign of delay keep the rate, and does a failover near the limit stop anything?
+The runs took 114 core-hours.
+
+**The interface.** One server sent and received datagrams at fixed rates, in thousands a second, while it exchanged small messages with another by TCP.
+
+| sent | offered to it | received | the stream's median round trip, ms |
+|---|---|---|---|
+| 0 to 220 | 0 | | 2.6 to 3.0 |
+| 0 | 400 | 220 | 3.7 |
+| 60 | 300 | 172 | 3.5 |
+| 100 | 200 | 159 | 3.5, and a p99 of 80 |
+| 140 | 140 | 126 | 26, of which 24 on the way out |
+
+So both directions share one capacity, of about 240,000 packets a second. An excess of incoming packets does not harm another host's stream, but it takes room from the outgoing ones, which then wait in a queue of 2,000.
+
+**The trials.** These machines carried from 150,000 to 260,000 writes a second, which changed within minutes. Each run offered 260,000 for 8 s. Single runs say little, so they were read beside each edge's counts for every second.
+
+| trial | lowest second, thousands | steady gateways' p99, s | what the counts showed |
+|---|---|---|---|
+| as it was | 52 | 3.1 | Two replies in three were `Held`. The delay was 20 to 90 ms, and edges' queues 40 MB. |
+| ignore what would wait over 40 ms for a grant | 97 | 7.3 | Short queues, but the same delay, and so as many `Held`. |
+| refuse that instead, with a wait of 5 s | 47; 24 | 0.6; 9.8 | Few repeats at first. The returns then filled the interface, and a short burst would have waited 5 s too. |
+| new requests pass old ones, which are told 3 s | 49 | 8.9 | The delay made even new ones late. |
+| a limit by delay, with the first of those | 88 | 5.2 | Next to no `Held`, no queue, and a delay of 5 to 9 ms. |
+| a limit by delay, with the third | 168 | 1.3 | The same, so the order no longer mattered. |
+
+The first three are in the history, and were removed. The counts also showed [grants that fell to their floor](bugs/grants-fell-to-their-floor.md).
+
+### A sign of delay
+
+A probe now carries a path test, which replicas answer at once. The least delay of the tests that leave the machine is the sign, and `brake.go` has the rule.
+
+**A wrong guess:** that a delay in a surge is sign enough. With it alone, two of three runs on separate machines were the best of their turn, with steady gateways under 1 s. In the third the hosts withheld half of the processors.
+Edges took that for a queue, and cut their replies to 1,500 a second. On one machine, starved edges carried 1.5 to 2.6 thousand writes a second, against 6.3 to 14.1 without the sign.
+So a delay now only lowers a limit that losses have set, to no less than 0.35 of it or than the calm rate. The price is that an overload's first seconds still dip.
+
+In `speedsim`, whose streams now wait in the interface too, a queue of 100 ms carried 0.1 to 0.6 of the capacity without the sign. With it that was 0.9 from the third second on.
+
+| on separate machines, in turn; thousands a second | offered | carried, without the first second | lowest second | steady gateways' p99, s | the reader's lag, s |
+|---|---|---|---|---|---|
+| 0.7.0 | 260 | 21, 93, 215 | 4, 39, 117 | 1.2, 1.0, 0.4 | 2.1, 2.0, 1.8 |
+| the ration by losses | 260 | 147, 255, 91 | 47, 238, 33 | 4.9, 0.2, 0.8 | 8.3, 2.3, 1.2 |
+| and by delay alone | 260 | 169, **32**, 173 | 116, 29, 88 | 1.0, 14.7, 0.9 | 1.9, 0.2, 2.8 |
+| *another sitting:* the ration by losses | 300 | 135, 136, 103 | 102, 62, 41 | 4.9, 4.2, 9.4 | 2.8, 1.8, 2.9 |
+| **and by delay, as kept** | 300 | 180, 149, 153 | 131, 102, 122 | 3.6, 6.1, 5.4 | 3.9, **27.5, 22.5** |
+
+The last row also has the fix to the grants. Every audit was complete, and found nothing wrong. The reader's long lags were not traced. In both runs a second server was starved, and earlier runs without the sign had lags of 32 and 47 s.
+
+A primary was frozen for 1 s under 150,000 and 200,000 writes a second. The longest gap was 184 and 190 ms with 0.7.0, and 328 and 196 ms with the sign of delay alone. At 200,000, 0.7.0 had already fallen to 33,000 before the fault.
+So had the rule as kept, to 28,000, in its one run on starved machines. Its longest gap was 500 ms.
+
+**What still stands in the way** is the second point above. Ignored gateways fill the way in, and steady ones lose their datagrams with them. That is why they wait longer than with 0.7.0, which told every gateway to wait and then stored little.
 
 ## What an independent test found
 
@@ -100,4 +151,13 @@ Requiring missed replies for the first cut too came 250 ms late, and the simulat
 [Performance](../docs/performance.md#overload) has the table. The rate is kept, at 90% of the best or more, wherever outgoing packets are the limit. At twice the capacity the p99 was back within 1 s by the backlog's end.
 The bystanders' waits are of the whole run. Where those miss their targets, the cause was not traced.
 
-Starved edges and replicas, a busy fleet, TLS and two groups ran only once or twice each, on a busy machine. Slow disks, HTTPS, MQTT and gateways of 0.6.0 did not run. What the ration costs a calm cluster was not measured by itself.
+The sign of delay ran in turn with the commit before it, three times each, with two cases at a time. It changed nothing beyond the spread, as these queues take only 12 ms.
+
+| thousands carried; steady gateways' p99, ms | before | after |
+|---|---|---|
+| twice the capacity | 15.2 to 18.0; 336 to 1,229 | 18.0 to 18.3; 258 to 811 |
+| with a silent loss | 18.1 to 18.2; 762 to 1,065 | 16.8 to 18.1; 672 to 1,163 |
+| a failover at 0.9 | 17.8 to 18.8; 352 to 471 | 17.5 to 17.9; 336 to 426 |
+| starved edges | 12.3 to 15.7; 7,864 to 10,617 | 15.0 to 15.4; 7,799 to 8,651 |
+
+Starved replicas, a busy fleet, TLS and two groups ran only once or twice each, on a busy machine. Slow disks, HTTPS, MQTT and gateways of 0.6.0 did not run. What the ration costs a calm cluster was not measured by itself.

@@ -1,4 +1,4 @@
-# The ration can take several seconds to settle (open)
+# The ration can take several seconds to settle
 
 **Found by** an independent test, by a model, which ran the simulator's tests of [the ration](../rationing-replies.md) with other seeds.
 
@@ -9,4 +9,6 @@ None collapses, and interfaces that refuse packets are not affected.
 
 **Tried.** Letting the limit grow only while most replies are answers. Seven seeds of nine then failed, so it was not kept.
 
-**Test.** `TestTheRationSettlesSoonAfterAFailoverWhateverTheSeed` is expected to fail. The two passing tests may fail when a change shifts the simulator's random streams.
+**Fix.** That simulator's streams did not wait in the interface's queue, and the gauge had no [sign of delay](../rationing-replies.md#a-sign-of-delay). With both, a probe upwards is turned back before a stream loses a segment.
+
+**Test.** `TestTheRationSettlesSoonAfterAFailoverWhateverTheSeed`. With the streams in the queue and the sign left out, 10 of 18 runs missed the bounds.
