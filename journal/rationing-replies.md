@@ -96,11 +96,11 @@ The runs took 114 core-hours.
 
 So both directions share one capacity, of about 240,000 packets a second. An excess of incoming packets does not harm another host's stream, but it takes room from the outgoing ones, which then wait in a queue of 2,000.
 
-**The trials.** These machines carried from 150,000 to 260,000 writes a second, which changed within minutes. Each run offered 260,000 for 8 s. Single runs say little, so they were read beside each edge's counts for every second.
+**The trials.** These machines carried from 150,000 to 260,000 writes a second, which changed within minutes. Each run offered 260,000 for 8 s. Single runs say little, so they were read beside each edge's counts for every second. The last three had a first fix to the grants too, as had the second run of the refusals.
 
 | trial | lowest second, thousands | steady gateways' p99, s | what the counts showed |
 |---|---|---|---|
-| as it was | 52 | 3.1 | Two replies in three were `Held`. The delay was 20 to 90 ms, and edges' queues 40 MB. |
+| as it was | 52; not kept | 3.1; 10.5 | Two replies in three were `Held`. The delay was 20 to 90 ms, and edges' queues 40 MB. |
 | ignore what would wait over 40 ms for a grant | 97 | 7.3 | Short queues, but the same delay, and so as many `Held`. |
 | refuse that instead, with a wait of 5 s | 47; 24 | 0.6; 9.8 | Few repeats at first. The returns then filled the interface, and a short burst would have waited 5 s too. |
 | new requests pass old ones, which are told 3 s | 49 | 8.9 | The delay made even new ones late. |
@@ -117,7 +117,7 @@ A probe now carries a path test, which replicas answer at once. The least delay 
 Edges took that for a queue, and cut their replies to 1,500 a second. On one machine, starved edges carried 1.5 to 2.6 thousand writes a second, against 6.3 to 14.1 without the sign.
 So a delay now only lowers a limit that losses have set, to no less than 0.35 of it or than the calm rate. The price is that an overload's first seconds still dip.
 
-In `speedsim`, whose streams now wait in the interface too, a queue of 100 ms carried 0.1 to 0.6 of the capacity without the sign. With it that was 0.9 from the third second on.
+In `speedsim`, whose streams now wait in the interface too, a queue of 100 ms carried 0.1 to 0.6 of the capacity without the sign. With it that was 0.8 in the third second, and then 0.9.
 
 | on separate machines, in turn; thousands a second | offered | carried, without the first second | lowest second | steady gateways' p99, s | the reader's lag, s |
 |---|---|---|---|---|---|

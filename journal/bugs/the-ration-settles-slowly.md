@@ -11,4 +11,4 @@ None collapses, and interfaces that refuse packets are not affected.
 
 **Fix.** That simulator's streams did not wait in the interface's queue, and the gauge had no [sign of delay](../rationing-replies.md#a-sign-of-delay). With both, a probe upwards is turned back before a stream loses a segment.
 
-**Test.** `TestTheRationSettlesSoonAfterAFailoverWhateverTheSeed`. With the streams in the queue and the sign left out, 10 of 18 runs missed the bounds.
+**Test.** `TestTheRationSettlesSoonAfterAFailoverWhateverTheSeed`. With the streams in the queue and the sign left out, 9 of 18 runs missed the bounds.
