@@ -119,13 +119,13 @@ func TestASinkThatIsRefusedEndsNoSessionOfTheOneThatRuns(t *testing.T) {
 	}
 }
 
-func TestASinkThatIsFrozenInACopyDoesNotBlockItsDivision(t *testing.T) {
+func TestADivisionEndsTheSessionOfASinkThatIsFrozenInACopy(t *testing.T) {
 	o := calmBackOffice(t)
 	o.onEachRow("PERFORM pg_sleep(3600) WHERE current_setting('application_name') = 'frozen'")
-	stored, frozen := o.store("a", 3), o.follow("--dsn", o.db.DSN+" application_name=frozen")
+	stored, frozen := o.store("a", 3), o.follow("--dsn", o.db.DSN+" application_name=frozen", "--timeout", "1h")
 	o.awaitSQL("SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
 	o.must(frozen.Process.Signal(syscall.SIGSTOP))
-	o.command(o.sink("--share", "1/2", "--timeout", "30s")) // which is before the server ends that COPY
+	o.command(o.sink("--share", "1/2"))
 	o.command(o.sink("--share", "0/2"))
 	o.must(frozen.Process.Signal(syscall.SIGCONT))
 	o.expectEnd(frozen, 1)
