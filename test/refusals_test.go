@@ -16,6 +16,7 @@ import (
 
 func TestInspectShowsWhatEachDoorHasRefused(t *testing.T) {
 	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, Groups: 2})
+	c.giveEdge("--mqtt-skip-refused") // so that the meter meets a second refusal
 	c.addKafkaTopic(1)
 	issue := func(name, role string) (*pki.Credential, string) {
 		return c.issueByCommand(name + " --role " + role + " --topics own/")
