@@ -1,5 +1,7 @@
 # Setting aside readers' steps
 
+This was built, and [undone](#why-it-was-undone). Nothing is set aside.
+
 ## The problem
 
 A reader's steps stay in the log until every record before them has been read. If they are larger than the records, reading makes the log grow. An empty command took 55 bytes, and its delivery at QoS 2 took 75.
@@ -12,12 +14,12 @@ No fixed reserve is enough for that, since the growth is in proportion to the ba
 | Drop superseded steps from the middle of the log | Not built. Repair, copies, backups, the archive, opening, the scrub and salvage all read consecutive entries, and would have to trust gaps. |
 | Shorten the steps further | Not built. It gains a factor, and several consumers or a smaller record undo that. |
 | Copy the backlog past the steps | Not built. A kept record takes 54 bytes more than its original, so this fails for the very records that need it. |
-| Count the steps before they are taken | Chosen. It changes no format. |
+| Count the steps before they are taken | Built, and undone. It changed no format. |
 
-## The rule
+## The rule that was tried
 
 Each replica estimates the most by which the log can grow while it is read. It goes over the log's marks from the oldest record that holds it. Each commit number costs 80 bytes if a gateway holds that record, and 32 for each consumer of its topic that has yet to pass the number.
-The log before the mark, less a segment, counts against that, and so does an eighth of the reserve. So the estimate is 0 for records of ordinary size.
+The log before the mark, less a segment, counts against that, and so does an eighth of the reserve.
 
 The replica allocates that much more reserve, and is full when only that much room is left. Priority writes are measured from there. The steps go by the real use of the disk.
 
@@ -43,6 +45,18 @@ These ran in unit tests, and not on real processes.
 ## The cost
 
 A backlog of very small records has less room, whether or not its readers will take a step for each. A budget that is lowered afterwards, or a consumer that begins later, gets only the room that is left.
+
+## Why it was undone
+
+It [stopped writes in plain use](bugs/lagging-readers-made-a-disk-full.md), which is worse than the rare stalls that it ended. These repairs were weighed, and none was built:
+
+| repair | why not |
+|---|---|
+| Estimate again whenever a position moves | It ends the stale figure, and not the stop. |
+| Cap the consumers' sum at 80 or 128 bytes a record | Smaller records still lose much of the budget to consumers that commit in batches. |
+| Charge only readers that were seen to take a step for each record | The state does not record that, and a reader that is away shows nothing. |
+| Charge gateways alone | One waiting command has every reading after it counted as a delivery, and the keeper cannot end that while a consumer is behind. It needs a count of each gateway's unread records. |
+| Cap the whole at a few percent of the budget | That is a larger fixed reserve, and the growth is in proportion to the backlog. |
 
 ## Not for a fleet's first steps
 

@@ -35,7 +35,7 @@ func (n *Node) watchDisk() {
 	n.disk.Expect(b.expected)
 	b.Read(budget.Reading{
 		Budget: n.config.DiskBudget, Used: n.disk.Used() + n.reads.Stats().IndexBytes,
-		Checkpoints: n.disk.Checkpoints(), Unstored: n.vsr.Unstored(), Reserve: n.disk.Reserve(), Steps: n.applied.stepBytes,
+		Checkpoints: n.disk.Checkpoints(), Unstored: n.vsr.Unstored(), Reserve: n.disk.Reserve(),
 	})
 	if check, due := b.BeginCheck(now); due {
 		n.checkDisk(check)
@@ -115,7 +115,7 @@ func (n *Node) watchCluster() {
 	// Records that have been read must not keep anybody from writing, nor a backup from holding the log.
 	// A full disk keeps none by itself. Otherwise the limit goes with the disk budget, which an operator may have changed.
 	limits := n.config.Limits
-	limits.KeepBytes = n.keptBesideSteps(t.backups.bytesToKeep(limits.KeepBytes, n.budget.Spare()))
+	limits.KeepBytes = t.backups.bytesToKeep(limits.KeepBytes, n.budget.Spare())
 	if t.refusing || n.health.ReleaseWouldMakeRoom() {
 		limits.KeepBytes = 0
 	}
@@ -171,15 +171,9 @@ func (n *Node) standing(more int64) budget.Standing {
 	}
 	backups := n.health.QuorumDisk()
 	s.Overdraft, s.Leeway = max(s.Overdraft, backups.Overdraft+float64(more)/float64(s.Reserve)), max(s.Leeway, backups.Leeway)
-	used := s.Overdraft
-	if b.Full() {
-		s.Overdraft = max(used, b.Space(more+b.Aside()).Overdraft)
-	} else {
+	if !b.Full() {
 		// Beats come late. So a primary that has room takes its backups to have begun a reserve like its own when the cluster became full.
-		s.Overdraft = max(used, float64(b.Used+b.Unstored+more-b.usedWhenFull)/float64(s.Reserve))
-	}
-	if b.Steps > 0 {
-		s.Aside = s.Overdraft - used
+		s.Overdraft = max(s.Overdraft, float64(b.Used+b.Unstored+more-b.usedWhenFull)/float64(s.Reserve))
 	}
 	return s
 }

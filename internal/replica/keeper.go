@@ -165,7 +165,7 @@ func (n *Node) keep() {
 	// A salvage can leave more kept records than the share allows. They too must not chase each other.
 	kept := state.Bytes - k.slack.total
 	renew := len(state.Parcels) > 0 && state.Oldest <= min(old, state.Through) && state.Behind(0) >= 2*kept
-	short := t.full || b.Used >= limit-limit/4 || b.Crowded() || b.StepsLeaveUnder(8)
+	short := t.full || b.Used >= limit-limit/4 || b.Crowded()
 	// A backup with a smaller budget can catch up only when the log is short enough for it. The others' needs come first.
 	if backup := n.health.FullBackupsBudget(); !short && !renew && state.Through >= min(old, state.Swept) && state.Bytes < backup/2 {
 		short, limit = true, backup

@@ -5,12 +5,13 @@ import (
 	"slices"
 	"testing"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // See journal/bugs/small-commits-never-drained-full-disk.md.
 func TestAwaitedCommitsOfRecordsSmallerThanACommitKeepTheLogWithinItsBudget(t *testing.T) {
-	expect(t, "the outcome", commitEmptyRecordsInTurn(t, "audit", "fraud", "forecast"), nil)
+	knownbug.Expect(t, commitEmptyRecordsInTurn(t, "audit", "fraud", "forecast"))
 }
 
 func TestTwoConsumersThatCommitEachEmptyRecordInTurnKeepTheLogWithinItsBudget(t *testing.T) {

@@ -21,7 +21,6 @@ type machine struct {
 	answered []*proposal
 	dates    loggedDates
 	forecast forecast
-	steps    stepsForecast
 	witness  func(vsr.Entry, uint64)
 }
 
@@ -53,7 +52,6 @@ type applied struct {
 	passes            uint64
 	passBytes         int64
 	checkpointBytes   int64 // an estimate for the next one
-	stepBytes         int64 // see stepsForecast
 	sweeping, expired bool
 	deleting          bool
 	expiring          bool
@@ -81,7 +79,7 @@ func (m *machine) report() applied {
 	a.lineage, a.naming, a.inherited = m.broker.Lineage(), m.broker.Naming(), m.broker.InheritedLimits()
 	a.gauges, a.dueWills, a.archive = m.broker.Gauges(), m.broker.HasDueWills(), m.broker.Archiving()
 	a.splits, a.deleting = m.broker.Splits(), a.deleting || m.broker.Pruning() || m.broker.Reviewing() || m.broker.SweepingMQTT()
-	a.checkpointBytes, a.stepBytes = m.forecast.sizeOf(m.broker), m.steps.of(m.broker, &a)
+	a.checkpointBytes = m.forecast.sizeOf(m.broker)
 	a.lineups, m.answered = m.broker.Lineups(), nil
 	return a
 }

@@ -172,7 +172,6 @@ type Counts struct {
 // New returns a node that starts from what its disk held. Check Err.
 func New(config Config, host Host, disk Disk, found vsr.Recovered) *Node {
 	n := &Node{config: config.withDefaults(), host: host, disk: disk, machine: machine{broker: broker.New(), witness: config.Witness}}
-	n.machine.steps.budget = n.config.DiskBudget
 	if config.Elapsed == nil {
 		n.config.Elapsed = host.Now
 	}

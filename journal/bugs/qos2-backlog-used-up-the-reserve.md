@@ -18,5 +18,5 @@ In the store's test a step takes 19 bytes alone, 22 among 20 gateways, and 11 to
 
 - **Third cause,** of the last row: Four tenths of the reserve are left there. The keeper began to copy the backlog, and ran out of space before it had passed a segment. Reading those copies freed nothing, and from 80% of the reserve the reader had only its allowance.
 - **Second fix:** Within a reserve the keeper copies a mostly unread stretch only if its samples show that the whole run fits, with an eighth of the reserve to spare. The reader that holds the log goes on to 90%. Of 16 backlogs in a unit test, 9 stalled before, 9 with the higher share alone, and none with both. This was not run on real processes.
-- **Third fix:** Records that are smaller than their steps still grew the log, and a gateway stalled after 10,625 of 39,952 empty commands. The room for those steps is now [set aside beforehand](../setting-aside-readers-steps.md).
+- **Not mended:** Records that are smaller than their steps still grow the log, and a gateway stalls after about 10,600 of 39,952 empty commands. [Setting that room aside](../setting-aside-readers-steps.md) was built, and undone.
 - **Tests:** `TestAGatewayReadsItsBacklogAtQoS2OnAFullFileSystem`, `TestReadersStepsTakeLittleDiskHoweverTheyAlternate` in `internal/replica/store`, and `TestASlowReaderOfKeptRecordsDoesNotHaveThemCopiedIntoTheReserve` in `internal/replica`.

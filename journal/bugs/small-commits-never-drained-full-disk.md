@@ -15,4 +15,4 @@
 **Third fix.** A program that waits for each commit (Go's `Commit`, HTTPS, an older client) still took 2.87 MB of a budget of 2 MiB, and on a full file system 3,234 of its 4,000 commits were refused.
 The store now [keeps a commit in about 20 bytes](../owning-the-reserve.md#awaited-commits). Both `TestAwaitedCommitsOfSmallRecords…` tests pass with their workloads and limits unchanged.
 
-**Fourth fix.** Records that are smaller than their consumers' awaited commits still grew the log past its budget. The room for those commits is now [set aside beforehand](../setting-aside-readers-steps.md).
+**Still open.** Records that are smaller than their consumers' awaited commits grow the log past its budget. [Setting that room aside](../setting-aside-readers-steps.md) was built, and undone.

@@ -63,12 +63,6 @@ func (b *Broker) ChangedAfter(name string, commit wire.Commit) bool {
 // Keeping is topiclog.State.Keeping.
 func (b *Broker) Keeping() Keeping { return b.topicLog.Keeping() }
 
-// HeldFrom is topiclog.State.HeldFrom.
-func (b *Broker) HeldFrom() wire.Commit { return b.topicLog.HeldFrom() }
-
-// StepBytes is topiclog.State.StepBytes.
-func (b *Broker) StepBytes(lag int64) int64 { return b.topicLog.StepBytes(lag) }
-
 // Sweeping is topiclog.State.Sweeping.
 func (b *Broker) Sweeping() bool { return b.topicLog.Sweeping() }
 

@@ -51,15 +51,12 @@ type Reading struct {
 	Checkpoints int64 // their part of Used
 	Unstored    int64 // applied, and not yet part of Used
 	Reserve     int64 // allocated, and not yet used
-	Steps       int64 // by which readers' steps may grow the log before they free it, beyond their part of the reserve
 }
 
 // A Gauge follows one replica's disk. It needs a Reading before any other use.
 type Gauge struct {
 	Reading
-	full  bool
-	owes  bool  // the steps need all the room that is left
-	aside int64 // the room that there was for them, as far as they still need it
+	full bool
 
 	checkDue                  time.Duration
 	checking, checked, failed bool
@@ -81,13 +78,8 @@ func (g *Gauge) Read(r Reading) {
 	}
 	g.Reading = r
 	g.usedThen, g.usedAsked = min(g.usedThen, r.Used), min(g.usedAsked, r.Used)
-	if !g.owes {
-		g.aside = max(0, g.Space(0).Room)
-	}
 	// Once full it stays so until there is some room, or it would flap.
-	room := g.Space(r.Steps).Room
-	g.owes, g.aside = r.Steps > 0 && (room <= 0 || g.owes && room <= min(r.Budget/40, mostSlack)), min(g.aside, r.Steps)
-	g.full = g.owes || g.Cramped() || r.Used >= r.Budget-r.Budget/10 || g.full && r.Used >= max(r.Budget-r.Budget/8, r.Budget-r.Budget/10-mostSlack)
+	g.full = g.Cramped() || r.Used >= r.Budget-r.Budget/10 || g.full && r.Used >= max(r.Budget-r.Budget/8, r.Budget-r.Budget/10-mostSlack)
 }
 
 // A Check is work for the store, which ends with a look at the file system.
@@ -108,7 +100,7 @@ func (g *Gauge) BeginCheck(now time.Duration) (c Check, due bool) {
 	g.checking, g.checkDue, g.usedAsked = true, now+checkEvery, g.Used
 	reserve := Reserve(g.Budget)
 	c = Check{Budget: g.Budget, WantFree: 2*reserve + g.Space(0).Capacity/9, PieceSize: max(1, reserve/pieces)}
-	c.Pieces = int(min(max(min(g.Used, g.Budget-g.Used)/c.PieceSize, leastPieces), pieces) + g.Steps/c.PieceSize)
+	c.Pieces = int(min(max(min(g.Used, g.Budget-g.Used)/c.PieceSize, leastPieces), pieces))
 	return c, true
 }
 
@@ -122,22 +114,8 @@ func (g *Gauge) measured() bool { return g.checked && !g.failed }
 // freeAt returns what is free once so many bytes are used.
 func (g *Gauge) freeAt(used int64) int64 { return g.free - max(0, used-g.usedThen) }
 
-// Full reports whether the replica is within its reserve, or would be after readers' steps.
+// Full reports whether the replica is within its reserve.
 func (g *Gauge) Full() bool { return g.full }
-
-// Aside returns the room that a full disk keeps for those steps.
-func (g *Gauge) Aside() int64 {
-	if !g.owes {
-		return 0
-	}
-	return g.aside
-}
-
-// StepsLeaveUnder reports whether there are such steps, and they would leave less room than the capacity over a part.
-func (g *Gauge) StepsLeaveUnder(part int64) bool {
-	s := g.Space(g.Steps)
-	return g.Steps > 0 && s.Room < s.Capacity/part
-}
 
 // Cramped reports whether it is the file system that has no more than the reserve.
 func (g *Gauge) Cramped() bool { return g.measured() && g.free <= Reserve(g.Budget) }

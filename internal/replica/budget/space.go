@@ -38,7 +38,6 @@ type Standing struct {
 	Leeway  health.Leeway // of the worst of their file systems
 	Full    bool          // the primary has told the log so
 	Reserve int64         // the primary's
-	Aside   float64       // the part of Overdraft that is only set aside, for the steps of the readers that hold the log
 	Now     time.Duration
 }
 
@@ -47,5 +46,5 @@ func (s *Standing) IsRoomy() bool { return !s.Full && !s.IsTight() && s.Leeway =
 
 // reaches reports whether a file system is within its reserve, and a share of some reserve is used.
 func (s *Standing) reaches(share float64) bool {
-	return s.Leeway != health.Ample && s.Overdraft-s.Aside >= share
+	return s.Leeway != health.Ample && s.Overdraft >= share
 }
