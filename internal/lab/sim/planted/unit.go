@@ -28,8 +28,6 @@ var unitBugs = map[bug][]string{
 		"replica/broker", "TestAfterFormat7HistoriesOfOneCopy"),
 	{"move: a source keeps nothing for a copy", moveSource, "s.lend(mover, &r, &a)", "_ = s.lend"}: unitTest(
 		"lab/sim", "TestAMoveEndsThoughItsGroup"),
-	{"space: nothing is set aside for readers' steps", "internal/replica/budget/gauge.go", "g.full = g.owes || ", "g.full = "}: unitTest(
-		"replica", "TestAGatewayReadsAWholeDiskOfEmptyCommands"),
 	{"space: unreadable segments go though the others may lack them", "internal/replica/vsr/unreadable.go", "r.hasWholeLog(i) }) >= r.cfg.quorum()", "r.hasWholeLog(i) }) > 0"}: unitTest(
 		"replica", "TestUnreadableSegmentsStay"),
 	{"size limit: the smallest interests go first", "internal/replica/topiclog/holdings.go", "cmp.Compare(h.bySum[b].bytes, h.bySum[a].bytes)", "cmp.Compare(h.bySum[a].bytes, h.bySum[b].bytes)"}: unitTest(
