@@ -71,9 +71,14 @@ func TestAConsumerThatCommitsEachSmallRecordDrainsAFullDisk(t *testing.T) {
 func TestAConsumerDrainsFullBackupsUnderAPrimaryWithALargerBudget(t *testing.T) {
 	b := newTinyBacklog(t, 0)
 	b.node.config.DiskBudget = 2 * tinyBudget
-	refused, _ := b.commitEach()
-	expect(t, "refused commits", refused, 0)
-	expect(t, "only the backups are full", b.state.Full && !b.node.budget.Full(), true)
+	for i := range wire.Commit(tinyRecords) {
+		expect(t, "a commit", b.billing.do(b.link, wire.PositionAdvance, b.first+i), wire.OK)
+		b.pass(TickInterval)
+		expect(t, "the primary is full", b.node.budget.Full(), false)
+		if i < tinyRecords*9/10 { // the last commits may give them room
+			expect(t, "the backups are full", b.state.Full, true)
+		}
+	}
 	b.expectWritesOnceAllIsRead(t)
 }
 

@@ -210,6 +210,9 @@ func TestAFolderStaysWithinAVerySmallBudgetWhileAConsumerCommits(t *testing.T) {
 		free, _ := d.fs.Free()
 		most = max(most, 1<<40-free)
 	}
+	if most > tinyBudget+tinyBudget/100 {
+		t.Fatalf("the folder held %d bytes, more than the commits explain", most)
+	}
 	var shown error
 	if most > tinyBudget {
 		shown = fmt.Errorf("the folder held %d bytes of %d", most, tinyBudget)

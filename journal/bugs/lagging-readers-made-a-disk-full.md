@@ -7,3 +7,4 @@
 - **Test:** `TestReadersThatAreAwayLeaveABacklogItsRoom`.
 - **Cost:** Three bugs are open again: [empty commands at QoS 2](qos2-backlog-used-up-the-reserve.md), [awaited commits of tiny records](small-commits-never-drained-full-disk.md), and [a small excess of a very small budget](reserve-passed-the-budget.md).
   The estimate also started the keeper sooner. Without it, a writer of empty records behind an unread command is told to retry for 5 to 15 ms at 80% of the budget. So `TestOneUnreadCommandAmongSmallRecordsDelaysWritesOnlyBriefly` allows 50 ms, and replaces a test that allowed none.
+  `TestAConsumerDrainsFullBackupsUnderAPrimaryWithALargerBudget` required that its backups were still full after the last commit. They now give up a third checkpoint file, and have room after 3,941 of 4,000. It requires that they are full at each of the first 3,600.

@@ -18,5 +18,5 @@
 |---|---|---|
 | Zeros that were written beyond the size at which a segment is closed | 107,000 | None are written there. The golden folder's test now leaves that padding out of its comparison. |
 | A third checkpoint file, since it was smaller than a segment | 60,000 | It goes at 95% of the budget. |
-| The commits that pass one segment | 49,000 | None, so the test is expected to fail. [Setting their room aside](../setting-aside-readers-steps.md) was undone. |
+| The commits that pass one segment | 49,000 | None, so the folder still holds 13,375 bytes too many, and the test is expected to fail. [Setting their room aside](../setting-aside-readers-steps.md) was undone. |
 | The summary | 2,400 | Spare segments and the reserve make way for it. |
