@@ -116,6 +116,13 @@ func TestAGroupsSalvageTakesTheDateFromTheOtherGroups(t *testing.T) {
 	}
 }
 
+func TestAGroupsSalvageSaysThatItHasSwitchedTheFormat(t *testing.T) {
+	c := buildRelease(t, releases.Format7).startAs(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
+	c.store("old", 1)
+	c.must(c.Close())
+	c.command(argv("salvage 1-0"), "Group 1 is now in format 8", "upgrade every edge")
+}
+
 // The command sees the same as with a right clock and data that is two days old.
 func TestASalvageWithAClockThatIsTwoDaysFastMakesValidCertificates(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1, Dir: t.TempDir()})

@@ -189,6 +189,9 @@ func salvageGroup(ctx context.Context, op *cli.Operator, survivor salvage.Surviv
 		fmt.Fprintf(w, "%d sessions were ended.\n", report.Sessions)
 		fmt.Fprintf(w, "A consumer that had read past commit %d of this group may be stopped, with an error that says where to go on.\n", report.Through)
 		writeEarlier(w, report)
+		if report.SwitchedTo != 0 {
+			fmt.Fprintf(w, "Group %d is now in format %d, and cannot be rolled back. A node of an older version may not serve it, so upgrade every edge, and this group's replicas, as you restart them.\n", group, report.SwitchedTo)
+		}
 		fmt.Fprintf(w, "Stop the group's old replicas, copy its %d new folders to their hosts, and start them all. %s holds the data.\n",
 			op.Cluster.SizeOf(group), op.Cluster.ReplicaDir(survivor.Place))
 		fmt.Fprintln(w, "Then copy each edge's new node.toml to its host, and restart the edges one at a time.")

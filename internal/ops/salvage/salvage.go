@@ -74,6 +74,8 @@ type Report struct {
 	SplitCalledOff bool `json:"split_called_off,omitempty"`
 	// BeforeSplit says that the group came from a split, and that its data ends before that.
 	BeforeSplit bool `json:"before_split,omitempty"`
+	// SwitchedTo is the successor's format, if that is later than the survivor's.
+	SwitchedTo wire.Format `json:"switched_to_format,omitempty"`
 	// Unserved is set if readers will not get all of the survivor's records.
 	Unserved *Unserved `json:"unserved,omitempty"`
 	// DroppedWills counts the wills of MQTT clients that will never be stored. WillsFile, in the successor's folder, lists them.

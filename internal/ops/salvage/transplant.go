@@ -152,8 +152,12 @@ func graft(source *store.Store, found vsr.Recovered, target *store.Store, state 
 		return Report{}, err
 	}
 	limits, born := state.Stats().Limits, seam.Map.SplitOf(seam.Group)
+	var switched wire.Format
+	if head.Format > found.Head.Format {
+		switched = wire.Format(head.Format)
+	}
 	return Report{
-		SplitCalledOff: seam.callsOff != 0, BeforeSplit: born != nil && found.Head.Last < born.At,
+		SwitchedTo: switched, SplitCalledOff: seam.callsOff != 0, BeforeSplit: born != nil && found.Head.Last < born.At,
 		EarlierThrough: seam.earlierThrough(skips, uint64(shared)), Began: uint64(skips[len(skips)-1].To),
 		Floor: uint64(stats.Floor), Through: uint64(shared), Last: uint64(found.Head.Last), Shared: state.Views().Place(shared),
 		Resumes: uint64(head.Last), Holes: holes, Damaged: found.Damaged || !found.Meta.Whole || holes != nil,
