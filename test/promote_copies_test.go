@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/gob"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -17,6 +18,7 @@ import (
 	"testing"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/standby"
@@ -158,7 +160,7 @@ func TestAPromotionThatAnotherOperatorHasOvertakenStartsNothing(t *testing.T) {
 }
 
 func TestAPromotionGoesOnWithoutTheOnlyCurrentReplicaIfThatDiesAsItStarts(t *testing.T) {
-	west, shared, _ := standbyWithOneAhead(t, 160) // more than a replica may hold
+	west, shared, ahead := standbyWithOneAhead(t, 160) // more than a replica may hold
 	first, others := west.Replicas[0], west.Replicas[1:]
 	running, kill := context.WithCancel(t.Context())
 	defer kill()
@@ -180,6 +182,65 @@ func TestAPromotionGoesOnWithoutTheOnlyCurrentReplicaIfThatDiesAsItStarts(t *tes
 	west.must(first.Start())
 	west.awaitInLog(west.Replicas[1].Log, "revoked")
 	west.expectSorted("t", shared, later)
+	west.must(first.Kill())
+	west.must(mentions(fmt.Sprint(west.expectExport(first, ahead)), listOf("has only unread records of those"))) // it has deleted the bulky ones
+}
+
+// expectExport returns the error with which the command ends.
+func (c *cluster) expectExport(from *local.Replica, want []string) error {
+	c.t.Helper()
+	printed, err := c.tryCommand(argv("export t --timeout 50s --data " + from.Data)...)
+	if got := strings.Fields(printed); !slices.Equal(got, want) {
+		c.t.Fatalf("export printed %q, want %q: %v", got, want, err)
+	}
+	return err
+}
+
+func TestExportTakesAStandbysReplicaThatWasDownDuringThePromotion(t *testing.T) {
+	west, shared, ahead := standbyWithOneAhead(t, 0)
+	west.must(west.Replicas[0].Kill())
+	west.command(argv("promote --rehearsal --timeout 50s"))
+	west.expectSorted("t", shared, west.store("west", 3))
+	west.must(west.expectExport(west.Replicas[0], ahead))
+	own := filepath.Join(t.TempDir(), "data")
+	west.must(west.Replicas[1].Kill(), os.CopyFS(own, os.DirFS(west.Replicas[1].Data)), west.Replicas[1].Start())
+	west.commandFails(argv("export --timeout 50s --data "+own), "it is not the data of a cluster that this one was made from")
+}
+
+func TestAPromotionGoesOnIfTheOnlyCurrentReplicaDiesBeforeAnEmptyOneHasCopiedIt(t *testing.T) {
+	west, shared, _ := standbyWithOneAhead(t, 160) // more than a replica may hold
+	first, others := west.Replicas[0], west.Replicas[1:]
+	running, kill := context.WithCancel(t.Context())
+	defer kill()
+	resume, ended := west.pausedPromotionUntil(running), make(chan error, 1)
+	west.must(local.Each(others, (*local.Replica).Pause))
+	go func() { ended <- resume() }()
+	west.eventually("the first has started, and a follower is chosen", func() error {
+		var mark struct{ Decided struct{ Needed []string } }
+		text, err := os.ReadFile(filepath.Join(west.Dir, config.StandbyFile))
+		if err = errors.Join(err, json.Unmarshal(text, &mark)); err == nil && len(mark.Decided.Needed) == 0 {
+			err = errors.New("none is")
+		}
+		return err
+	})
+	west.must(first.Kill(), local.Each(others, (*local.Replica).Resume))
+	west.eventually("the follower has started", func() error {
+		s, err := standby.Open(west.Config)
+		west.must(err)
+		if s.Survey(west.ctx()); !s.Nodes[1].Promoted && !s.Nodes[2].Promoted {
+			return errors.New("neither answers as an ordinary replica")
+		}
+		return nil
+	})
+	kill()
+	<-ended
+	_, err := west.tryCommand(argv("promote --rehearsal --timeout 10s")...)
+	if err == nil {
+		west.expectSorted("t", shared)
+	} else {
+		west.must(mentions(err.Error(), listOf("no primary yet")))
+	}
+	knownbug.Expect(t, err)
 }
 
 // The second operator's run takes the seam off one group, just before the first's starts the other.

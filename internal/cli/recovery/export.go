@@ -19,8 +19,9 @@ func newExportCommand() *cobra.Command {
 		Long: `Print the records that only a disk of the replaced cluster has, as "consume" would.
 
 --dir is the folder of the running cluster that a promotion, a restore or a salvage
-has made, and --data the data folder of a stopped replica of the old one. That is only
-read, and is copied to $TMPDIR meanwhile.
+has made, and --data the data folder of a stopped replica of the old one, or of a
+standby's replica that the promotion went on without. That is only read, and is
+copied to $TMPDIR meanwhile.
 
 Its last records may be of writes that were never acknowledged. To be sure of every
 acknowledged write, export from most of each group's replicas, and drop equal lines.`,

@@ -38,7 +38,8 @@ func Export(data, scratch string, groups *wire.Map, pasts []Past, prefix string,
 		return fmt.Errorf("%s: %w", data, err)
 	}
 	defer func() { err = errors.Join(err, source.Close()) }()
-	histories, related := historiesFrom(pasts, id, found.Head.Last, sync.OnceValue(func() views.Table { return viewsOf(source, found) }))
+	table := sync.OnceValue(func() views.Table { return viewsOf(source, found) })
+	histories, related := historiesFrom(pasts, id, found.Head.Last, table)
 	if !related {
 		return fmt.Errorf("%s: it is not the data of a cluster that this one was made from", data)
 	}
@@ -107,7 +108,7 @@ func Export(data, scratch string, groups *wire.Map, pasts []Past, prefix string,
 	}
 	if hole > 0 && (root >= len(histories) || !has(root, state.Views().At(above.last).ID, above.last)) {
 		return fmt.Errorf("this is NOT all: the folder's log lacks entries through commit %d, and has only unread records of those. Try another replica's", above.last)
-	} else if found.Damaged || !found.Meta.Whole {
+	} else if found.Damaged || !found.Meta.Whole && !isLeftOut(pasts, id, found.Head.Last, table) { // only a seam makes a standby's copy whole
 		return errors.New("this may not be all: the folder is damaged or was being rebuilt, so try another replica's")
 	}
 	return nil
