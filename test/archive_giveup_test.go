@@ -16,12 +16,17 @@ import (
 
 	"corvale.example/harrowgate/internal/archive/volume"
 	"corvale.example/harrowgate/internal/backup/catalog"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/archived"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
-type lostSpan struct{ After, Through wire.Commit }
+type lostSpan struct {
+	Group          int
+	After, Through wire.Commit
+}
 
 // giveUp runs the command, and returns the spans of all groups.
 func (c *cluster) giveUp(flags ...string) (spans []lostSpan) {
@@ -373,11 +378,33 @@ func TestNothingIsGivenUpThatASecondBackupHasWhichLacksOtherRecords(t *testing.T
 }
 
 func TestAGiveUpTakesNothingFromTheOldBackupThatARestoreHasUndone(t *testing.T) {
+	giveUpAfterARestore(t, (*archiving).outgrowDisks)
+}
+
+func TestAGiveUpAfterASplitAndARestoreGoesByEachGroupsOwnSeam(t *testing.T) {
+	giveUpAfterARestore(t, func(old *archiving) {
+		old.splitFirstGroup()
+		old.write(2 * archiveMeters)
+		old.advanceGroup(0, 50) // so that the groups' numbers differ
+		old.write(archiveMeters)
+	})
+}
+
+// advanceGroup has one group give out so many commit numbers.
+func (a *archiving) advanceGroup(group, count int) {
+	for range count {
+		_, err := a.Groups[group].Commit(a.ctx(), admin.Change{Configure: &admin.Configure{}})
+		a.must(err)
+	}
+}
+
+// giveUpAfterARestore undoes some readings, loses the restored cluster's archive, and has it go on with the old backup.
+func giveUpAfterARestore(t *testing.T, before func(*archiving)) {
 	old := startArchiving(t, t.TempDir, "--keep", "1h")
-	old.outgrowDisks()
+	before(old)
 	until, kept := old.awaitBackup(old.to), slices.Clone(old.readings)
 	time.Sleep(2 * time.Millisecond) // a time has no finer part
-	old.write(5)
+	old.write(16)
 	old.awaitBackup(old.to)
 	old.must(old.endBackup(syscall.SIGTERM))
 
@@ -385,24 +412,31 @@ func TestAGiveUpTakesNothingFromTheOldBackupThatARestoreHasUndone(t *testing.T) 
 	a.finishRestore()
 	a.endBackup = a.background("backup", "--follow", "--to", a.to)
 	a.eventually("the archive is on", func() error { _, err := a.tryCommand("retention", "--archive", a.to); return err })
-	history := a.primaryOf(0).History
-	a.eventually("the seam is in the new archive", func() error {
-		a.write(archiveMeters)
-		list, _, err := a.Admin.Volumes(a.ctx())
-		if err != nil || list.Local() < wire.Commit(history.Began) {
-			return errors.Join(err, errors.New("it is not"))
-		}
-		return nil
-	})
+	for group, client := range a.Groups {
+		history := a.primaryOf(group).History
+		a.eventually("the seam is in the new archive", func() error {
+			list, _, err := client.Volumes(a.ctx())
+			if err != nil || list.Local() < wire.Commit(history.Began) {
+				a.write(archiveMeters)
+				return errors.Join(err, errors.New("it is not"))
+			}
+			return nil
+		})
+	}
 	a.must(a.endBackup(syscall.SIGTERM), os.RemoveAll(a.to))
 	a.emptyCaches()
 	spans := a.giveUp(old.to, "--gone", a.to)
-	if len(spans) == 0 || spans[0].After > wire.Commit(history.Shared) {
-		t.Fatalf("it gives up %v, and the histories share the log through %d", spans, history.Shared)
+	for group := range a.Groups {
+		first, shared := slices.IndexFunc(spans, func(s lostSpan) bool { return s.Group == group }), a.primaryOf(group).History.Shared
+		if first < 0 || spans[first].After > wire.Commit(shared) {
+			t.Fatalf("it gives up %v, and the histories share group %d's log through %d", spans, group, shared)
+		}
 	}
-	read := strings.Count(a.command(argv("consume meters/ --name billing --skip-released --timeout 50s")), "\n")
-	if read < len(kept)-1 {
-		t.Errorf("it serves %d readings, and the old backup has %d", read, len(kept))
+	for line := range strings.Lines(a.command(argv("consume meters/ --name billing --skip-released --timeout 50s"))) {
+		kept = slices.DeleteFunc(kept, func(reading string) bool { return strings.HasPrefix(line, reading+" ") })
+	}
+	if len(kept) > len(a.Groups) { // a group's last may have its verdict among the lost entries
+		t.Errorf("it has given up %q, which the old backup has", kept)
 	}
 }
 
@@ -446,4 +480,43 @@ func TestAGiveUpKeepsTheIntactRecordsOfAChainThatWasPruned(t *testing.T) {
 	if lost := len(a.readings) - len(a.outside(spans, commits)); lost == 0 || lost > 5 { // an object has up to four, and the verdicts of one more
 		t.Fatalf("it gives up %v, which have %d readings", spans, lost)
 	}
+}
+
+// The cluster knows how far it shares its parent's log, and no earlier one.
+func TestAGiveUpTakesNoEntriesOfAGrandparentForLost(t *testing.T) {
+	a, second := &archiving{cluster: start(t, local.Options{Replicas: 3, Edges: 1, Groups: 2, DiskBudget: archiveBudget}), to: t.TempDir()}, t.TempDir()
+	a.endBackup = a.background("backup", "--follow", "--keep", "1h", "--to", a.to)
+	end := a.background("backup", "--follow", "--keep", "1h", "--to", second)
+	a.eventually("the archive is on", func() error { _, err := a.tryCommand("retention", "--archive", a.to); return err })
+	a.command(argv("consume meters/ --name billing --timeout 50s"))
+	for range 4 { // so that a volume has several objects
+		a.write(8)
+		a.awaitBackup(second)
+	}
+	a.eventually("they are archived", func() error {
+		a.write(archiveMeters)
+		if list, _, err := a.Groups[0].Volumes(a.ctx()); err != nil || len(list.Proved()) == 0 {
+			return errors.Join(err, errors.New("they are not"))
+		}
+		return nil
+	})
+	a.awaitBackup(second)
+	list, _, err := a.Groups[0].Volumes(a.ctx())
+	a.must(err)
+	for range 2 {
+		a.must(local.Each(a.Group(0), (*local.Replica).Kill))
+		a.goBack(0)
+		a.finishRestore()
+	}
+	history := a.primaryOf(0).History.ID
+	a.eventually("the second backup has the new history", func() error {
+		if a.catalogOf(second).Newest(0).History != history {
+			return errors.New("it has not")
+		}
+		return nil
+	})
+	a.must(end(syscall.SIGTERM), a.endBackup(syscall.SIGTERM), os.RemoveAll(a.to))
+	hidePiecesOf(a.cluster, second, list.Proved()[0].Last)
+	a.emptyCaches()
+	a.commandFails([]string{"archive", "give-up", "--from", second, "--gone", a.to, "--force", "--timeout", "50s"}, "nothing shows which entries")
 }

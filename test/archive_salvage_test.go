@@ -78,7 +78,7 @@ func TestAHoledDiskIsSalvagedThoughOlderRecordsAreInTheArchive(t *testing.T) {
 	a.must(os.Rename(away, a.to))
 	var spans []lostSpan
 	for _, s := range commandJSON[salvage.Report](far, line...).Holes.Spans {
-		spans = append(spans, lostSpan{wire.Commit(s.After), wire.Commit(s.Through)})
+		spans = append(spans, lostSpan{After: wire.Commit(s.After), Through: wire.Commit(s.Through)})
 	}
 	left := a.outside(spans, commits)
 	if lost := len(a.readings) - len(left); lost == 0 || lost > 4 || slices.Contains(left, a.readings[backedUp+4]) {

@@ -62,8 +62,19 @@ type survey struct {
 	past    Past        // nil unless the labels before a lack are to be logged
 }
 
-// A Past has each history that a cluster's logs are known to share entries with, and the commit number through which they do.
+// A Past has each history that one group's log is known to share entries with, and the commit number through which it does.
 type Past map[config.ID]wire.Commit
+
+// Link adds one of two histories that are the same through a commit number, if it has just the other.
+func (p Past) Link(a, b config.ID, through wire.Commit) {
+	withA, hasA := p[a]
+	withB, hasB := p[b]
+	if hasA && !hasB {
+		p[b] = min(withA, through)
+	} else if hasB && !hasA {
+		p[a] = min(withB, through)
+	}
+}
 
 // maxSurveys bounds how often a store is listed again, because its volumes led to more damage.
 const maxSurveys = 20
@@ -199,33 +210,50 @@ func (s *survey) candidates(ctx context.Context, v *archived.Volume, op vsr.Op) 
 }
 
 // endBefore returns the last entry before a lack's end at which the store has a volume's entries again, as a label that ends there.
+// If that is to be logged, it fails where a history that may or may not be this log's has a later one.
 func (s *survey) endBefore(ctx context.Context, source volume.Source, v *archived.Volume, lack volume.Span) (best volume.Label, found bool, _ error) {
+	var doubtful []*listedVolume
 	for _, own := range s.volumes {
 		if own.Group != v.Group || own.First >= lack.Last || own.Last < v.First {
 			continue
 		}
-		shared, err := s.sharedThrough(own, v)
+		shared, known, err := s.sharedThrough(own, v)
 		if err == nil && shared > v.After {
-			err = s.follow(ctx, s.Archive, own, nil)
+			best, err = s.laterEnd(ctx, source, own, shared, v, lack, best)
 		}
 		if err != nil {
 			return best, false, err
-		} else if shared <= v.After {
-			continue
-		}
-		for _, has := range slices.Backward(own.has.Within(archived.Claim{Group: v.Group, First: v.First}).Before(lack.Last)) {
-			if has.Last <= best.Last {
-				break
-			}
-			l, err := endingBy(source, own.label, has, shared)
-			if err != nil && !volume.IsDamage(err) {
-				return best, false, err
-			} else if err == nil && l.Last > best.Last && v.After <= l.Commit && l.Commit <= lack.Commit {
-				best, found = l, true
-			}
+		} else if !known && s.past != nil {
+			doubtful = append(doubtful, own)
 		}
 	}
-	return best, found, nil
+	for _, own := range doubtful {
+		if l, err := s.laterEnd(ctx, source, own, lack.Commit, v, lack, best); err != nil {
+			return best, false, err
+		} else if l.Last > best.Last && l.Commit >= best.Commit {
+			return best, false, s.unknownHistory(own)
+		}
+	}
+	return best, best.Last != 0, nil
+}
+
+// laterEnd is endBefore for one of the store's volumes, through a commit number. It returns the best label so far, unless it finds a later one.
+func (s *survey) laterEnd(ctx context.Context, source volume.Source, own *listedVolume, through wire.Commit, v *archived.Volume, lack volume.Span, best volume.Label) (volume.Label, error) {
+	if err := s.follow(ctx, s.Archive, own, nil); err != nil {
+		return best, err
+	}
+	for _, has := range slices.Backward(own.has.Within(archived.Claim{Group: v.Group, First: v.First}).Before(lack.Last)) {
+		if has.Last <= best.Last {
+			break
+		}
+		l, err := endingBy(source, own.label, has, through)
+		if err != nil && !volume.IsDamage(err) {
+			return best, err
+		} else if err == nil && l.Last > best.Last && v.After <= l.Commit && l.Commit <= lack.Commit {
+			best = l
+		}
+	}
+	return best, nil
 }
 
 // endingBy returns a label that ends at the last of some entries, or at the first that reaches a commit number. It is zero if they begin beyond that.
@@ -251,25 +279,29 @@ func endingBy(source volume.Source, of volume.Label, entries archived.Claim, com
 	return volume.EndingAt(source, of, reaches-1)
 }
 
-// sharedThrough returns the commit number through which a store's volume is known to be of a label's log without the hash chain, which a lack breaks.
-func (s *survey) sharedThrough(own *listedVolume, v *archived.Volume) (wire.Commit, error) {
+// sharedThrough returns the commit number through which a store's volume is of a label's log, if that is known without the hash chain, which a lack breaks.
+func (s *survey) sharedThrough(own *listedVolume, v *archived.Volume) (_ wire.Commit, known bool, _ error) {
 	head, _ := catalog.ParsePiece(v.Head.Name)
 	isHere := archived.SameStore(v.Store, s.Store.String())
 	if own.Name() == v.Head.Name || isHere && own.Chain == head.Chain {
-		return math.MaxUint64, nil
+		return math.MaxUint64, true, nil
 	}
-	history, known := s.catalog.HistoryOf(own.Chain) // a chain's volumes may outlast it
-	if shared, isPast := s.past[history]; known && isPast {
-		return shared, nil
+	history, listed := s.catalog.HistoryOf(own.Chain) // a chain's volumes may outlast it
+	if shared, isPast := s.past[history]; listed && isPast {
+		return shared, true, nil
 	}
 	newest := s.catalog.Newest(own.Group)
 	switch written, _ := s.catalog.HistoryOf(head.Chain); {
-	case !known || newest == nil || history != newest.History:
-		return 0, nil
+	case !listed || newest == nil || history != newest.History:
+		return 0, false, nil
 	case s.past == nil || isHere && written == history:
-		return math.MaxUint64, nil
+		return math.MaxUint64, true, nil
 	}
-	return 0, fmt.Errorf("the backup in %v is of history %x, which is neither this cluster's nor its parent's, so nothing shows which entries beside a loss are this log's; use another backup", s.Store, history)
+	return 0, false, s.unknownHistory(own)
+}
+
+func (s *survey) unknownHistory(own *listedVolume) error {
+	return fmt.Errorf("the backup in %v has %s from a history that is not known to be this cluster's or its parent's, so nothing shows which entries beside a loss are this log's; use another backup", s.Store, own.Name())
 }
 
 // isPresent reports whether a chain, which may be nil, is of its group's present history.

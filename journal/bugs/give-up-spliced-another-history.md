@@ -10,3 +10,12 @@
 ## The mirror image
 
 The same test found that a give-up took too little: 1,820 records were given up in place of 364. The volumes before the loss were of a chain that `--keep` had dropped after a gap, and so counted as of no known history. The command now asks the catalog's list of pruned chains too. `TestAGiveUpKeepsTheIntactRecordsOfAChainThatWasPruned` shows it.
+
+## After a split, and after two seams
+
+- **Found by:** an independent test, by a model. The case of two seams was found by reading.
+- **How it showed:** On a cluster that had been split before the restore, the command gave up about 610 intact records, or spliced in 2,097 undone ones, by which group had written more.
+- **Cause:** The sides of a split have one history's id, and one table for all groups kept the last group's bound. Besides, a volume of an unknown history counted as absent unless that history was the store's newest, so a group that had been salvaged twice gave up what its grandparent's volumes had.
+- **Fix:** Each group has its own table, from its own seam. Other groups' seams only add histories that it lacks, with the lower of the two bounds. If a volume of an unknown history could make a loss shorter, the command refuses.
+- **Test:** `TestAGiveUpAfterASplitAndARestoreGoesByEachGroupsOwnSeam`, `TestAGiveUpTakesNoEntriesOfAGrandparentForLost`.
+- **Cost:** A group knows only its last seam. If the archive's store is gone, and the only other backup lacks a part from before the last two, that part cannot be given up, and readers stop there.

@@ -111,7 +111,7 @@ func findRemedy(ctx context.Context, op *cli.Operator, group int, from *backup.A
 	from.Damaged = append(from.Damaged, damagedObjects(client.Status(asking))...)
 	list, spent, err := askVolumes(ctx, op, group)
 	if err == nil {
-		r.Remedy, err = from.Remedy(ctx, list.Proved(), spent, pastOf(asking, op), func(v archived.Volume) bool { return isHere(v.Store) || archived.SameStore(v.Store, gone) })
+		r.Remedy, err = from.Remedy(ctx, list.Proved(), spent, pastOf(asking, op, group, primary.History), func(v archived.Volume) bool { return isHere(v.Store) || archived.SameStore(v.Store, gone) })
 	}
 	if r.list = list; err != nil || len(r.Lacks) == 0 {
 		return r, err
@@ -131,16 +131,20 @@ func findRemedy(ctx context.Context, op *cli.Operator, group int, from *backup.A
 	return r, err
 }
 
-// pastOf leaves out the parents of groups that do not answer.
-func pastOf(ctx context.Context, op *cli.Operator) backup.Past {
-	past := backup.Past{}
+// pastOf returns the past of one group, given its latest seam, if any. The sides of a split have one history's id and different logs,
+// so no other group's numbers stand for this one's. Their seams only lead on to further histories, which may have this log from before the split.
+func pastOf(ctx context.Context, op *cli.Operator, group int, own *admin.History) backup.Past {
+	past := backup.Past{op.Cluster.History(group): math.MaxUint64}
+	if own != nil {
+		past = backup.Past{own.ID: math.MaxUint64, own.Parent: wire.Commit(own.Shared)}
+	}
 	overviews, _ := admin.AskGroups(op.Groups, func(c *admin.Client) (admin.Overview, error) { return c.Glance(ctx), nil })
-	for group, o := range overviews {
-		if past[op.Cluster.History(group)] = math.MaxUint64; o.Primary == nil {
+	for _, o := range overviews {
+		if o.Primary == nil {
 			continue
 		}
 		if h := o.Replicas[*o.Primary].History; h != nil {
-			past[h.ID], past[h.Parent] = math.MaxUint64, wire.Commit(h.Shared)
+			past.Link(h.ID, h.Parent, wire.Commit(h.Shared))
 		}
 	}
 	return past
