@@ -83,4 +83,4 @@ Three failed in one whole run at a load average of 200 to 1,000. One was [the cl
 - `TestSplitsRestoresSalvagesAndStandbysShareTheArchive` waited 60 s for a volume to be pruned, and wrote 40 records in each round of that wait. The edge's log shows five rounds, 11 to 15 s apart. Replicas keep a quarter of their budget, so the floor trails by about four rounds: it was 165 commits and 4.3 MB behind, against 150 to 200 and 4.2 to 4.7 MB in a run with a pause of 3 s in each round. That run pruned its first volume in the sixth round. So the test had counted its own writing against the wait, and now does six rounds first. It also overlooked a volume that was stored between two rounds.
 - `TestSlowPrimaryGivesWay/processor` had its change of primary, and then failed to store a gateway's queue of 256 writes, with a window of one, in 60 s. That gateway sent 236 frames, of which 14 were repeats, over two connections, and was never refused. Two more primaries gave way as "kept from running" after the fault had been undone, and the last one called backups lagging about 25 times in 40 s. That is the limit of 240 ms a commit from above. The test is unchanged.
 
-`TestAHoledDiskIsSalvagedThoughOlderRecordsAreInTheArchive` failed once in five runs, before its first fault. It waited for four volumes that were offered and not proved, and wrote without pause meanwhile. The backup lagged until the disks were nearly full, so each volume was proved at once. It now writes only once the backup has caught up.
+`TestAHoledDiskIsSalvagedThoughOlderRecordsAreInTheArchive` failed once in five runs, before its first fault. It waited for four volumes that were offered and not proved, and wrote without pause meanwhile. The backup lagged until the disks were nearly full, so each volume was proved at once. Writing only once the backup had caught up then failed in most runs on an idle machine: four such volumes exist only for a moment, after a burst. The test now waits for one, and hides the store, so that none is proved before the replicas are killed. In eight runs of eight, one or two stayed unproved.

@@ -37,8 +37,8 @@ func (c *cluster) giveUp(flags ...string) (spans []lostSpan) {
 }
 
 // commitsOfReadings returns their commit numbers, in the order of a.readings.
-func (a *archiving) commitsOfReadings() (commits []wire.Commit) {
-	for line := range strings.Lines(a.command(argv("consume meters/ --json --timeout 50s"))) {
+func (a *archiving) commitsOfReadings(flags ...string) (commits []wire.Commit) {
+	for line := range strings.Lines(a.command(append(argv("consume meters/ --json --timeout 50s"), flags...))) {
 		var record struct {
 			Commit  json.Number
 			Payload []byte

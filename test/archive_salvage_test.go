@@ -2,6 +2,7 @@ package test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -30,23 +31,23 @@ func (a *archiving) writePeriod(count int) string {
 func TestAHoledDiskIsSalvagedThoughOlderRecordsAreInTheArchive(t *testing.T) {
 	a, key := startEncryptedArchiving(t)
 	a.outgrowDisks()
-	var written uint64
-	a.eventually("the group has been offered a few volumes above its local floor", func() error {
-		// If writes ran ahead of the backup, each volume would be proved as soon as it was offered.
-		if primary, err := a.Admin.Primary(a.ctx()); err == nil && len(primary.Backups) > 0 && uint64(primary.Backups[0].Copied) >= written {
-			a.write(16)
-			written = primary.Commit + 16
+	a.command(argv("consume alarms/0/ --name alarms --timeout 50s"))
+	// Replicas prove no volume while the store is hidden, so those that have been offered stay above the local floor.
+	hidden := a.to + ".hidden"
+	var commits []wire.Commit
+	for round := 0; ; round++ {
+		a.awaitBackup(a.to, "--key", key)
+		commits = a.commitsOfReadings()
+		if list, _, err := a.Admin.Volumes(a.ctx()); err == nil && len(list.All()) > len(list.Proved()) {
+			break
+		} else if round == 50 {
+			t.Fatal(errors.Join(err, errors.New("the group is never offered a volume above its local floor")))
 		}
-		if list, _, err := a.Admin.Volumes(a.ctx()); err != nil || len(list.All()) < len(list.Proved())+4 {
-			return errors.Join(err, errors.New("it has not"))
-		}
-		return nil
-	})
-	a.awaitBackup(a.to, "--key", key)
-	a.must(a.endBackup(syscall.SIGTERM))
+		a.write(8)
+	}
+	a.must(a.endBackup(syscall.SIGTERM), os.Rename(a.to, hidden))
 	survivor, backedUp := a.Replicas[2], len(a.readings)
 	a.write(5)
-	a.command(argv("consume alarms/0/ --name alarms --timeout 50s"))
 	beforeAlarm := time.Now().Format(time.RFC3339Nano)
 	a.publish(a.gateways[0], "alarms/0/", "the only alarm")
 	a.write(1)
@@ -56,13 +57,13 @@ func TestAHoledDiskIsSalvagedThoughOlderRecordsAreInTheArchive(t *testing.T) {
 	}
 	a.write(1) // whose time shows that the hole is older than the period
 	intact := a.writePeriod(2)
-	commits := a.commitsOfReadings()
+	commits = append(commits, a.commitsOfReadings("--after", fmt.Sprint(uint64(commits[backedUp-1])))...)
 	a.agree()
 	localFloor := wire.Commit(a.status(survivor).Archive.LocalFloor)
 	list, _, err := a.Admin.Volumes(a.ctx())
 	a.must(err)
 	offered := list.All()[len(list.All())-1].Commit
-	a.must(a.EachReplica((*local.Replica).Kill), a.Edges[0].Kill())
+	a.must(a.EachReplica((*local.Replica).Kill), a.Edges[0].Kill(), os.Rename(hidden, a.to))
 
 	// The readings around the local floor are in the archive's volumes too, unless that floor has just caught up with them. The last hole has writes that no backup has.
 	around := slices.IndexFunc(commits, func(c wire.Commit) bool { return c > localFloor })
