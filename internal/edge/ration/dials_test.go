@@ -1,8 +1,11 @@
 package ration
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"corvale.example/harrowgate/internal/lab/knownbug"
 )
 
 // A dialWire has handshakes that repeat a share of their segments, whatever the edge does.
@@ -63,6 +66,18 @@ func TestGatewaysOwnLossyPathsLeaveNoDialUnanswered(t *testing.T) {
 			t.Errorf("with %d sound links, the limit is %.0f", len(links), limit)
 		}
 	}
+}
+
+// See journal/bugs/lossy-gateways-and-links-thinned-dials.md.
+func TestLossyGatewaysBesideSlightlyLossyLinksLeaveNoDialUnanswered(t *testing.T) {
+	w := newDialWire()
+	w.links = map[string]Packets{"a": {Passed: 49, Lost: 1}, "b": {Passed: 49, Lost: 1}}
+	w.run(time.Minute, 0)
+	var shown error
+	if limit := w.run(time.Minute, 0.3); limit != 0 {
+		shown = fmt.Errorf("the limit is %.0f of 400 dials a second", limit)
+	}
+	knownbug.Expect(t, shown)
 }
 
 func TestDialsKeepALongQueueShort(t *testing.T) {
