@@ -61,12 +61,15 @@ func (c *conn) heirs(ctx context.Context, p partition, reach wire.Commit) (heirs
 }
 
 // readPiece reads a partition's share of one group's log, with nothing spliced in or left out.
+// Each read has its own time limit, so a splice goes on for as long as the cluster answers.
 func (c *conn) readPiece(ctx context.Context, p partition, from wire.Place, m wire.Fetch) (got piece) {
 	s := c.newStream(p, from, make(chan struct{}, 1))
 	if s == nil {
 		return piece{Delivery: wire.Delivery{Result: wire.RetryLater}}
 	}
 	defer s.close()
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
 	s.place, s.plain, m.MaxBytes, m.Ahead, m.Wait = from, true, spliceBytes, 0, 0
 	d, data := s.readOne(ctx, m)
 	for got.Delivery = d; len(data) > 0; {
@@ -130,7 +133,8 @@ func (c *conn) splice(ctx context.Context, p partition, from wire.Place, had wir
 // It does not stop before the first, or a position could come to rest at a number that its log has skipped.
 func (c *conn) borrow(ctx context.Context, p partition, h heir, since int64) piece {
 	owns := wire.Ownership{Map: c.door.groups.Now().Map, Group: h.group}
-	there, m := partition{source{p.topic, h.group}, p.share}, wire.Fetch{Since: since}
+	generation, _ := owns.Map.LastSplit(h.group) // with which the replica leaves out the other gateways' records
+	there, m := partition{source{p.topic, h.group}, p.share}, wire.Fetch{Since: since, Generation: uint8(generation)}
 	for from := (wire.Place{After: h.after}); ; {
 		lent := c.readPiece(ctx, there, from, m)
 		if lent.Foreign { // it has gone back too

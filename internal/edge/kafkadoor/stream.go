@@ -50,10 +50,10 @@ type stream struct {
 	asking bool          // an answer is on its way
 	answer *reads.Answer // that is being taken
 	unread [][]byte      // of its records
-	// splices says that it has come to a split of its group, so its answers are made by conn.splice until it is beyond.
-	splices bool
-	spliced chan *reads.Answer // for the one that is being made or taken, if any
-	cancel  context.CancelFunc // ends the making
+	// splicesTo is set when it comes to a split of its group. Its answers are made by conn.splice until it is beyond the splits through that number.
+	splicesTo wire.Commit
+	spliced   chan *reads.Answer // for the one that is being made or taken, if any
+	cancel    context.CancelFunc // ends the making
 }
 
 // newStream returns nil if the partition cannot be read now. The stream signals wake when it has an answer.
@@ -102,8 +102,8 @@ func (*stream) Acked() uint64 { return 0 }
 
 // ask starts a read from the place. The caller holds s.mu, as for next and taken.
 func (s *stream) ask(m wire.Fetch) {
-	if s.splices = s.splices && s.atSplit(lastCommit); s.splices {
-		ctx, cancel := context.WithTimeout(context.Background(), patience)
+	if s.splicesTo != 0 && s.atSplit(s.splicesTo) {
+		ctx, cancel := context.WithCancel(context.Background())
 		spliced, place, had := make(chan *reads.Answer, 1), s.place, max(s.quiet, s.origin)
 		s.asking, s.spliced, s.cancel = true, spliced, cancel
 		s.conn.splicing.Go(func() {
@@ -112,7 +112,7 @@ func (s *stream) ask(m wire.Fetch) {
 		})
 		return
 	}
-	if s.client == nil {
+	if s.splicesTo = 0; s.client == nil {
 		s.client = reads.NewClient(s)
 	}
 	s.lastID += 1 << 32
@@ -140,9 +140,12 @@ func (s *stream) next() *reads.Answer {
 	}
 	switch a := s.answer; {
 	case a == nil:
-	case s.spliced == nil && (a.Result == wire.OK && a.Through > s.place.After && s.atSplit(a.Through-1) || a.Foreign && s.atSplit(lastCommit)):
+	case s.spliced == nil && a.Result == wire.OK && a.Through > s.place.After && s.atSplit(a.Through-1):
+		s.splicesTo = a.Through - 1
 		s.stop()
-		s.splices = true
+	case s.spliced == nil && a.Foreign && s.atSplit(lastCommit):
+		s.splicesTo = lastCommit
+		s.stop()
 	default:
 		s.unread, s.head = a.Records(), a.Head
 	}
