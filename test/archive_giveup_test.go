@@ -520,3 +520,32 @@ func TestAGiveUpTakesNoEntriesOfAGrandparentForLost(t *testing.T) {
 	a.emptyCaches()
 	a.commandFails([]string{"archive", "give-up", "--from", second, "--gone", a.to, "--force", "--timeout", "50s"}, "nothing shows which entries")
 }
+
+// The new group archives its inherited log under its own number, and the old backup has that under the parent's.
+func TestAGiveUpTakesNoEntriesOfAParentGroupForLost(t *testing.T) {
+	old := startArchiving(t, t.TempDir, "--keep", "1h")
+	old.awaitBackup(old.to)
+	old.must(old.endBackup(syscall.SIGTERM))
+
+	a := &archiving{cluster: old.restoreFrom(old.to), to: t.TempDir(), readings: slices.Clone(old.readings)}
+	a.finishRestore()
+	began := wire.Commit(a.primaryOf(0).History.Began)
+	a.splitFirstGroup()
+	a.endBackup = a.background("backup", "--follow", "--to", a.to)
+	a.eventually("the archive is on", func() error { _, err := a.tryCommand("retention", "--archive", a.to); return err })
+	for _, client := range a.Groups {
+		a.eventually("the restored records are in the new archive", func() error {
+			list, _, err := client.Volumes(a.ctx())
+			if err != nil || list.Local() < began {
+				a.write(archiveMeters)
+				return errors.Join(err, errors.New("they are not"))
+			}
+			return nil
+		})
+	}
+	a.must(a.endBackup(syscall.SIGTERM), os.Rename(a.to, a.to+".away"))
+	a.emptyCaches()
+	a.commandFails([]string{"archive", "give-up", "--from", old.to, "--gone", a.to, "--force", "--timeout", "50s"}, "from before the split")
+	a.must(os.Rename(a.to+".away", a.to))
+	a.expectReadingsOf("meters/ --name billing", a.readings)
+}

@@ -17,6 +17,7 @@ import (
 	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/base/textfile"
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/store"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -54,6 +55,8 @@ type Archive struct {
 	Keys  []age.Identity
 	// Damaged names objects that the caller knows to be so, beside those that the store's own notes name.
 	Damaged []string
+	// Groups is the cluster's present map, which may be newer than the store's. Remedy needs it.
+	Groups *wire.Map
 
 	read     atomic.Int64
 	progress progress

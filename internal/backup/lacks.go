@@ -129,7 +129,7 @@ func (a *Archive) survey(ctx context.Context, volumes []archived.Volume, spent w
 		if err != nil {
 			return nil, nil, err
 		} else if len(damaged) == known {
-			return s, found, nil
+			return s, found, s.confirmAncestorsLackAll(ctx, volumes, found)
 		}
 	}
 	return nil, nil, nil
@@ -254,6 +254,40 @@ func (s *survey) laterEnd(ctx context.Context, source volume.Source, own *listed
 		}
 	}
 	return best, nil
+}
+
+// confirmAncestorsLackAll checks every lack, if it is to be logged.
+func (s *survey) confirmAncestorsLackAll(ctx context.Context, volumes []archived.Volume, found []coverage) error {
+	for i := 0; i < len(found) && s.past != nil; i++ {
+		for _, l := range found[i].lacks {
+			if err := s.confirmAncestorsLack(ctx, volumes[i].Group, l.Span); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// confirmAncestorsLack fails if a volume of a group that this one descends from has some of a lack's records from before the split.
+// A new group archives the log that it inherits under its own number, and a survey looks only at the volumes with that.
+func (s *survey) confirmAncestorsLack(ctx context.Context, group int, lack volume.Span) error {
+	source, open := &storeSource{ctx: ctx, archive: s.Archive}, lack
+	open.Last++ // laterEnd looks before this one
+	for split := s.Groups.SplitOf(group); split != nil && split.At > lack.After; split = s.Groups.SplitOf(split.Parent) {
+		inherited := archived.Volume{Group: split.Parent}
+		inherited.First, inherited.After = lack.First, lack.After+1
+		for _, own := range s.volumes {
+			if own.Group != split.Parent || own.First > lack.Last || own.Last < lack.First {
+				continue
+			}
+			if l, err := s.laterEnd(ctx, source, own, min(split.At, lack.Commit), &inherited, open, volume.Label{}); err != nil {
+				return err
+			} else if l.Last != 0 {
+				return fmt.Errorf("the backup in %v has records from before the split in %s, which is group %d's and cannot stand for this group's; use another backup", s.Store, own.Name(), own.Group)
+			}
+		}
+	}
+	return nil
 }
 
 // endingBy returns a label that ends at the last of some entries, or at the first that reaches a commit number. It is zero if they begin beyond that.

@@ -19,3 +19,12 @@ The same test found that a give-up took too little: 1,820 records were given up 
 - **Fix:** Each group has its own table, from its own seam. Other groups' seams only add histories that it lacks, with the lower of the two bounds. If a volume of an unknown history could make a loss shorter, the command refuses.
 - **Test:** `TestAGiveUpAfterASplitAndARestoreGoesByEachGroupsOwnSeam`, `TestAGiveUpTakesNoEntriesOfAGrandparentForLost`.
 - **Cost:** A group knows only its last seam. If the archive's store is gone, and the only other backup lacks a part from before the last two, that part cannot be given up, and readers stop there.
+
+## A split after the other backup ended
+
+- **Found by:** an independent test, by a model.
+- **How it showed:** After a restore and then a split, a give-up with the old backup gave up 12,297 of 17,554 restored records, all of gateways that had moved. The old backup had them intact.
+- **Cause:** A new group archives its inherited log under its own number. The command looked only at the store's volumes with that number, and the old backup has those entries under the parent's.
+- **Fix:** It refuses, and changes nothing, if an ancestor group's volume has records of a loss from before the split. Reading from such volumes was not tried.
+- **Test:** `TestAGiveUpTakesNoEntriesOfAParentGroupForLost`.
+- **Cost:** With only such a backup, nothing can be given up in any group, and readers stop at the loss.

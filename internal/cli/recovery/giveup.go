@@ -108,6 +108,7 @@ func findRemedy(ctx context.Context, op *cli.Operator, group int, from *backup.A
 	} else if !wire.Format(primary.Format).Has(rule.ArchiveHoles) {
 		return r, errors.New("that needs format 8; finish the cluster's upgrade first")
 	}
+	from.Groups = op.Cluster.Map()
 	from.Damaged = append(from.Damaged, damagedObjects(client.Status(asking))...)
 	list, spent, err := askVolumes(ctx, op, group)
 	if err == nil {
