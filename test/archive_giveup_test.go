@@ -489,20 +489,33 @@ func TestAGiveUpTakesNoEntriesOfAGrandparentForLost(t *testing.T) {
 	end := a.background("backup", "--follow", "--keep", "1h", "--to", second)
 	a.eventually("the archive is on", func() error { _, err := a.tryCommand("retention", "--archive", a.to); return err })
 	a.command(argv("consume meters/ --name billing --timeout 50s"))
-	for range 4 { // so that a volume has several objects
-		a.write(8)
+	var early uint64       // the commits through this one are in objects that stay
+	for round := range 4 { // so that a volume has several objects
+		if a.write(8); round == 0 {
+			early = a.primaryOf(0).Commit
+		}
 		a.awaitBackup(second)
 	}
-	a.eventually("they are archived", func() error {
+	var lost vsr.Op
+	a.eventually("a volume is archived that the second backup has in several objects", func() error {
 		a.write(archiveMeters)
-		if list, _, err := a.Groups[0].Volumes(a.ctx()); err != nil || len(list.Proved()) == 0 {
-			return errors.Join(err, errors.New("they are not"))
+		list, _, err := a.Groups[0].Volumes(a.ctx())
+		if err != nil || len(list.Proved()) == 0 {
+			return errors.Join(err, errors.New("none is archived"))
 		}
-		return nil
+		a.awaitBackup(second)
+		files, _ := filepath.Glob(filepath.Join(second, "*/*/*/*"))
+		for _, v := range list.Proved() {
+			for _, file := range files {
+				name, _ := filepath.Rel(second, file)
+				if p, _ := catalog.ParsePiece(name); p.Prefix == catalog.LogPrefix && p.Group == 0 && v.First < p.First && p.First <= v.Last && v.Last <= p.Last {
+					lost = v.Last
+					return nil
+				}
+			}
+		}
+		return errors.New("each is in one")
 	})
-	a.awaitBackup(second)
-	list, _, err := a.Groups[0].Volumes(a.ctx())
-	a.must(err)
 	for range 2 {
 		a.must(local.Each(a.Group(0), (*local.Replica).Kill))
 		a.goBack(0)
@@ -516,9 +529,19 @@ func TestAGiveUpTakesNoEntriesOfAGrandparentForLost(t *testing.T) {
 		return nil
 	})
 	a.must(end(syscall.SIGTERM), a.endBackup(syscall.SIGTERM), os.RemoveAll(a.to))
-	hidePiecesOf(a.cluster, second, list.Proved()[0].Last)
+	hidePiecesOf(a.cluster, second, lost)
 	a.emptyCaches()
-	a.commandFails([]string{"archive", "give-up", "--from", second, "--gone", a.to, "--force", "--timeout", "50s"}, "nothing shows which entries")
+	said, err := a.tryCommand("archive", "give-up", "--from", second, "--gone", a.to, "--force", "--timeout", "50s")
+	if err != nil {
+		a.must(mentions(said+err.Error(), listOf("nothing shows which entries")))
+		return
+	}
+	// Now and then the command can tell that the volume's other objects are this log's. It must then keep them.
+	_, span, _ := strings.Cut(said, "Group 0 has LOST its records after commit ")
+	number, _, _ := strings.Cut(span, " ")
+	if after, err := strconv.ParseUint(number, 10, 64); err != nil || after < early || strings.Contains(span, "Group 0 has LOST") {
+		t.Errorf("commits through %d are intact, and some are given up:\n%s", early, said)
+	}
 }
 
 // The new group archives its inherited log under its own number, and the old backup has that under the parent's.
