@@ -1,6 +1,8 @@
 package largefleet
 
 import (
+	"fmt"
+	"hash/crc32"
 	"testing"
 
 	"corvale.example/harrowgate/internal/base/heap"
@@ -10,52 +12,91 @@ import (
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
+func appendFleetRequest(dst []byte, m *wire.FleetRequest, heard wire.Commit) []byte {
+	c := wire.Command{Kind: wire.KindFleet, Gateway: true, Heard: heard, Key: wire.KeyOf("room"), Name: []byte("room"), Body: wire.Frame(m.Append(nil)).Body()}
+	return c.Append(dst)
+}
+
 // ask commits a request about a fleet command, and returns the answer.
 func (p *primary) ask(m *wire.FleetRequest) (a wire.FleetAnswer) {
-	p.commit(entryCommands, func(dst []byte) ([]byte, int) {
-		c := wire.Command{Kind: wire.KindFleet, Gateway: true, Heard: p.head.Last, Key: wire.KeyOf("room"), Name: []byte("room"), Body: wire.Frame(m.Append(nil)).Body()}
-		return c.Append(dst), m.Numbers()
-	})
+	p.commit(entryCommands, func(dst []byte) ([]byte, int) { return appendFleetRequest(dst, m, p.head.Last), m.Numbers() })
 	must(0, a.Decode(wire.Frame(p.parts[0].Answers).Body()))
 	return a
 }
 
-// BenchmarkFleetCommand gives the apply loop's time for each recipient of a fleet command: to store
-// its record, to permit its hand-over, and to take its confirmation. The sender asks for the status meanwhile.
+// positioned returns the answers to some operations on positions, which must all have succeeded.
+func positioned(frames []byte) (answers []wire.Positioned) {
+	for len(frames) > 0 {
+		frame, rest, err := wire.NextAnswer(frames)
+		var a wire.Positioned
+		if must(0, err); a.Decode(frame.Body()) != nil || a.Result != wire.OK {
+			panic(fmt.Sprintf("a position was answered %+v", a))
+		}
+		answers, frames = append(answers, a), rest
+	}
+	return answers
+}
+
+// BenchmarkFleetCommand gives the apply lane's time for each recipient of a fleet command, in a group that has only commands:
+// to store its record, to review it once, to permit its hand-over, and to take its confirmation. The first command makes
+// the recipients' topics, and the second finds them. Equal builds print the same digest and the same sum of all answers.
 func BenchmarkFleetCommand(b *testing.B) {
 	heap.PreferHugePages()
 	heap.LimitGarbage()
 	m, limits := newMeters(0, 1), broker.DefaultLimits()
 	limits.Topics, limits.KeepBytes = 8**gateways, 1<<40
-	p := &primary{Broker: broker.New(), meters: m, head: vsr.Header{Last: 450e12}}
+	p := &primary{Broker: broker.New(), meters: m, head: vsr.Header{Last: 450e12}, answered: crc32.NewIEEE()}
 	p.commit(1, func(dst []byte) ([]byte, int) {
 		return appendBilling(broker.AppendInitialLimits(dst, limits), wire.PositionOpen, 0, p.head.Last), 2
 	})
-	p.issue(m.share(*listening))
-	p.each(m.share(*listening), 1, (*meters).appendListen)
-	p.each(*gateways, 2, (*meters).appendReading)
+	listeners := m.share(*listening)
+	p.issue(listeners)
+	var opened []wire.Positioned
+	for from := 0; from < listeners; from += entryCommands {
+		n := min(entryCommands, listeners-from)
+		p.each(n, 1, func(m *meters, dst []byte, i int, heard wire.Commit) []byte {
+			return m.appendListen(dst, from+i, heard)
+		})
+		opened = append(opened, positioned(p.parts[0].Answers)[:n]...)
+	}
 
-	recipients := m.random.Perm(m.share(*listening))[:m.share(min(*commanded, *listening))]
+	p.control = true
+	recipients := m.random.Perm(listeners)[:m.share(min(*commanded, *listening))]
+	for _, id := range []string{"first", "second"} {
+		p.broadcast(b, id, recipients, opened)
+	}
+	b.ReportMetric(0, "ns/op")
+	b.Logf("the digest is %x, and the sum of the answers %x", p.Digest(), p.answered.Sum32())
+}
+
+func (p *primary) broadcast(b *testing.B, id string, recipients []int, opened []wire.Positioned) {
+	m := p.meters
 	names, commits := make([]string, len(recipients)), []wire.Commit{}
 	for i, meter := range recipients {
 		names[i] = m.name(meter)
 	}
-	plan := must(commanding.NewPlan("shed", "commands/{name}/shed", names, m.noise[:48], nil))
+	plan, total := must(commanding.NewPlan(id, "commands/{name}/shed", names, m.noise[:48], nil)), 0.0
 	stage := func(name string, run func()) {
-		p.stage(b, name, func() int { run(); return len(names) })
-		b.ReportMetric(float64(p.spent)/float64(len(names)), name+"-ns")
+		p.stage(b, id+" "+name, func() int { run(); return len(names) })
+		total += float64(p.spent) / float64(len(names))
 	}
 	stage("send", func() {
 		for _, part := range plan.Parts {
 			for i := range wire.Commit(part.Count) {
 				commits = append(commits, p.head.Last+1+i)
 			}
-			p.ask(&wire.FleetRequest{Op: wire.FleetSend, ID: plan.ID, Part: part})
+			if a := p.ask(&wire.FleetRequest{Op: wire.FleetSend, ID: plan.ID, Part: part}); a.Result != wire.OK || len(a.Data) > 0 {
+				b.Fatalf("a part was answered %+v", a)
+			}
 		}
 	})
 	status, order := &wire.FleetRequest{Op: wire.FleetStatus, ID: plan.ID}, m.random.Perm(len(names))
-	p.control = true
-	stage("hand-over", func() {
+	stage("review", func() {
+		for p.ask(status); p.Reviewing(); {
+			p.commit(entryCommands, func(dst []byte) ([]byte, int) { return dst, 0 })
+		}
+	})
+	stage("permit", func() {
 		for from := 0; from < len(order); from += entryCommands {
 			if from%(100*entryCommands) == 0 {
 				p.ask(status)
@@ -71,10 +112,11 @@ func BenchmarkFleetCommand(b *testing.B) {
 	})
 	stage("confirm", func() {
 		p.each(len(order), 1, func(m *meters, dst []byte, i int, heard wire.Commit) []byte {
-			return m.appendConfirm(dst, recipients[order[i]], heard)
+			meter := recipients[order[i]]
+			return m.appendBriefConfirm(dst, meter, &opened[meter], commits[order[i]], heard)
 		})
 	})
-	if b.ReportMetric(0, "ns/op"); int(p.ask(status).Counts[wire.FateDelivered]) != len(names) {
+	if b.ReportMetric(total, id+"-ns"); int(p.ask(status).Counts[wire.FateDelivered]) != len(names) {
 		b.Fatalf("of %d recipients: %+v", len(names), p.ask(status))
 	}
 }

@@ -134,12 +134,22 @@ func (m *meters) from(meter int, heard wire.Commit) *wire.Command {
 
 // appendListen appends the command that makes a meter's position on its commands.
 func (m *meters) appendListen(dst []byte, meter int, heard wire.Commit) []byte {
-	return m.appendPosition(dst, meter, heard, wire.Position{Op: wire.PositionOpen})
+	return m.appendPosition(dst, meter, heard, wire.Position{Op: wire.PositionOpen, Made: wire.MadeWhenever})
 }
 
 // appendConfirm appends the command that advances it.
 func (m *meters) appendConfirm(dst []byte, meter int, heard wire.Commit) []byte {
 	return m.appendPosition(dst, meter, heard, wire.Position{Op: wire.PositionAdvance, Commit: heard})
+}
+
+// appendBriefConfirm appends an advance as an edge logs it, given the answer that opened the position.
+func (m *meters) appendBriefConfirm(dst []byte, meter int, opened *wire.Positioned, through, heard wire.Commit) []byte {
+	m.topic = m.appendName(m.topic[:0], "commands/", meter, "/")
+	p := wire.Position{Op: wire.PositionAdvance, Commit: through, Name: []byte("commands"), Prefix: m.topic, Made: opened.Made, View: opened.Answered.View}
+	c := m.from(meter, heard)
+	c.Kind = wire.KindPosition
+	c.PackAdvance(&p, c.Body[:0])
+	return c.Append(dst)
 }
 
 func (m *meters) appendPosition(dst []byte, meter int, heard wire.Commit, p wire.Position) []byte {

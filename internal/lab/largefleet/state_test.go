@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"flag"
+	"hash"
 	"io"
 	"os"
 	"path/filepath"
@@ -40,7 +41,8 @@ type primary struct {
 	verdicts vsr.Op // are logged through here
 	buf      []byte
 	parts    [1]broker.Part
-	control  bool // its entries are made of control batches, which a primary first screens on the same lane
+	control  bool        // its entries are made of control batches, which a primary first screens on the same lane
+	answered hash.Hash32 // if set, it is given every answer
 
 	spent, pause time.Duration // on all entries, and on the slowest
 	late, wait   time.Duration // how far it is behind entries that fall due at rate, now and at worst
@@ -77,7 +79,9 @@ func (p *primary) commit(commands int, body func(dst []byte) (_ []byte, numbers 
 	took := time.Since(start)
 	p.spent, p.pause, p.wait = p.spent+took, max(p.pause, took), max(p.wait, p.late+took)
 	p.late = max(0, p.late+took-gap)
-	must(0, p.parts[0].Err)
+	if must(0, p.parts[0].Err); p.answered != nil {
+		must(p.answered.Write(p.parts[0].Answers))
+	}
 }
 
 // each commits an action for each of the first meters. Each uses so many commit numbers.
@@ -112,7 +116,7 @@ func (p *primary) stage(b *testing.B, name string, run func() (commands int)) {
 	var commands int
 	pprof.Do(b.Context(), pprof.Labels("stage", name), func(context.Context) { commands = max(1, run()) })
 	p.slowest = max(p.slowest, p.pause)
-	b.Logf("%-10s %5d ns a command; slowest entry %5.1f ms; longest wait %6.1f ms; peak %d MiB",
+	b.Logf("%-14s %5d ns a command; slowest entry %5.1f ms; longest wait %6.1f ms; peak %d MiB",
 		name, int(p.spent)/commands, p.pause.Seconds()*1e3, p.wait.Seconds()*1e3, telemetry.PeakMemory()>>20)
 }
 
