@@ -85,7 +85,7 @@ func (n *Node) Connect(speaks wire.Format, send func(frame []byte)) (*Edge, erro
 		return nil, err
 	}
 	n.formats.edges[speaks]++
-	e := &Edge{send: send, speaks: speaks, place: len(n.edges.list), reads: fetches.Link{Send: send}}
+	e := &Edge{send: send, speaks: speaks, place: len(n.edges.list), reads: fetches.Link{Send: send, Runs: speaks >= wire.Format8}}
 	n.edges.list = append(n.edges.list, e)
 	n.tell(e)
 	return e, nil

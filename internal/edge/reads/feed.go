@@ -147,14 +147,21 @@ func (c *Core) fed(m *wire.Delivery, size int) error {
 		c.fail(f.link)
 		return nil
 	}
+	records, err := wire.ExpandRuns(m.Data)
+	if err != nil {
+		return err
+	}
+	if len(records) != len(m.Data) {
+		size = cap(records)
+	}
 	before, belowFloor := f.position, m.Floor > f.floor || f.position < f.floor
 	f.asked, f.position, f.head, f.floor = 0, max(f.position, m.Through), max(f.head, m.Head), max(f.floor, m.Floor)
 	f.views = f.views.add(m)
-	c.stats.FeedBytes += uint64(len(m.Data))
+	c.stats.FeedBytes += uint64(len(records))
 	if f.behind = m.Full; f.behind && len(f.added) == 0 {
 		c.askFeed() // so the replica reads on while these records are shared out
 	}
-	takers, err := f.shareOut(m.Data, c.noteRecord)
+	takers, err := f.shareOut(records, c.noteRecord)
 	if err != nil {
 		f.position = before
 		c.restartFeed() // some have taken records beyond its position

@@ -213,20 +213,38 @@ func (e *standIn) follow(g *group, replica int) error {
 			return fmt.Errorf("the feed was answered %v: %w", m.Result, err)
 		}
 		tail.After = max(tail.After, m.Through)
-		var r wire.Record
-		var own []recipient
-		for data := m.Data; len(data) > 0; {
-			data = must(r.NextStamped(data))
-			number := bytes.TrimSuffix(bytes.TrimPrefix(r.Topic, []byte("commands/meter-")), []byte("/shed"))
-			if id := must(strconv.Atoi(string(number))) - 10_000_000; id%*edgeCount == e.index {
-				own = append(own, recipient{id, r.Commit})
-			}
-		}
+		own := e.ownOf(m.Data)
 		e.mu.Lock()
 		e.wanted = append(e.wanted, own...)
 		e.mu.Unlock()
 	}
 	return nil
+}
+
+// ownOf returns those of an answer's records that are for its listeners.
+func (e *standIn) ownOf(data []byte) (own []recipient) {
+	var run wire.Run
+	var topic []byte
+	note := func(topic []byte, commit wire.Commit) {
+		number := bytes.TrimSuffix(bytes.TrimPrefix(topic, []byte("commands/meter-")), []byte("/shed"))
+		if id := must(strconv.Atoi(string(number))) - 10_000_000; id%*edgeCount == e.index {
+			own = append(own, recipient{id, commit})
+		}
+	}
+	for len(data) > 0 {
+		if !wire.BeginsWithRun(data) {
+			data = must(run.Shared.NextStamped(data))
+			note(run.Shared.Topic, run.Shared.Commit)
+			continue
+		}
+		data = must(run.Next(data))
+		for i, entries := 0, run.Entries; i < run.Count; i++ {
+			middle, _, rest := entries.Next()
+			topic, entries = run.Topic.AppendTopic(topic[:0], middle), rest
+			note(topic, run.Shared.Commit+wire.Commit(i))
+		}
+	}
+	return own
 }
 
 // offer sends what has gathered, in one batch at a time.

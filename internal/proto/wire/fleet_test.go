@@ -30,3 +30,22 @@ func FuzzFleet(f *testing.F) {
 		}
 	})
 }
+
+// FuzzRuns requires that whatever expands is records alone.
+func FuzzRuns(f *testing.F) {
+	record := Record{Commit: 7, Session: 7, Topic: []byte("commands/a/shed"), Extras: Extras{Headers: Headers(nil).Add([]byte(CommandHeader), []byte("peak"))}}
+	other := record
+	other.Commit, other.Topic, other.Offset = 8, []byte("commands/ad/shed"), 300
+	run, _ := AppendRun(nil, []Record{record, other})
+	for end := range run {
+		f.Add(record.AppendStamped(run[:end+1:end+1]))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		records, err := ExpandRuns(data)
+		for r := new(Record); err == nil && len(records) > 0; {
+			if records, err = r.NextStamped(records); err != nil {
+				t.Fatalf("%x expands to something else than records: %v", data, err)
+			}
+		}
+	})
+}

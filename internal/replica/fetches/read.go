@@ -70,6 +70,8 @@ func (r *Request) Parse(frame wire.Frame) (err error) {
 type Link struct {
 	// Send takes each answer. It is nil once the link has ended.
 	Send func(frame []byte)
+	// Runs says that its edge understands a wire.Run.
+	Runs bool
 
 	unanswered int
 	room       int // that their frames may take
@@ -109,7 +111,7 @@ func (s *Scheduler) Begin(link *Link, request *Request) error {
 	link.unanswered, link.room = link.unanswered+1, link.room+r.room()
 	if r.kind == wire.TypeTail {
 		// It waits for a tick, so that all the edges' feeds share a pass.
-		link.tailing, r.Set, r.caughtUp = true, &link.watched, true
+		link.tailing, r.Set, r.Runs, r.caughtUp = true, &link.watched, link.Runs, true
 		s.waiting = append(s.waiting, r)
 		return nil
 	}

@@ -25,6 +25,8 @@ type Query struct {
 	// Set, if there is one, takes the place of Prefix. It is meant for the end
 	// of the log, and makes no use of the index.
 	Set *prefixes.Set
+	// Runs lets the answer have a wire.Run in place of its records. It is for a query that has a Set, and no other condition.
+	Runs bool
 
 	// Frame is the Delivery frame, and Answer what it says. Serve reuses Frame's memory.
 	Frame  []byte
@@ -36,6 +38,7 @@ type Query struct {
 
 	end          wire.Commit // the last commit number to look at
 	limit, room  int         // on len(Frame)
+	inRuns       int         // about the bytes that its runs stand for
 	done         bool
 	takesUntimed bool // see Reader.judgeUntimed
 
@@ -58,7 +61,7 @@ func (q *Query) begin(v *View) {
 	q.Frame = slices.Grow(q.Frame[:0], wire.DeliveryHeadSize)[:wire.DeliveryHeadSize]
 	q.Answer = wire.Delivery{ID: q.ID, Result: wire.OK, Through: max(q.After, v.Floor), Floor: max(v.Floor, v.Gone), Head: v.Commit}
 	q.end, q.done, q.Unpacking, q.Upcoming = min(cmp.Or(q.Until, v.Commit), v.Commit), false, 0, nil
-	q.limit = int(min(cmp.Or(q.MaxBytes, DefaultBytes), maxBytes))
+	q.limit, q.inRuns = int(min(cmp.Or(q.MaxBytes, DefaultBytes), maxBytes)), 0
 	q.room = int(min(cmp.Or(q.Room, wire.MaxFrame), wire.MaxFrame)) - wire.DeliveryTailSize
 	q.views, q.sift, q.sifted, q.discards, q.discarded = v.Views, 0, false, v.Discards, 0
 	if q.Set == nil {

@@ -22,8 +22,9 @@ type Reader struct {
 	index        Index
 	viewport     viewport
 	share        sharePass
-	withOthers   bool // see IncludeOthers
-	withReleased bool // see IncludeReleased
+	withOthers   bool   // see IncludeOthers
+	withReleased bool   // see IncludeReleased
+	runBytes     []byte // see giveRun
 
 	view     View
 	unpacked unpacked
@@ -112,7 +113,7 @@ func (r *Reader) Serve(queries ...*Query) (err error) {
 
 func (r *Reader) reset() {
 	r.viewport.reset()
-	*r = Reader{index: r.index, viewport: r.viewport, share: r.share, withOthers: r.withOthers, withReleased: r.withReleased}
+	*r = Reader{index: r.index, viewport: r.viewport, share: r.share, withOthers: r.withOthers, withReleased: r.withReleased, runBytes: r.runBytes}
 }
 
 // plan prepares to match topics against the open queries.
@@ -162,6 +163,10 @@ func (r *Reader) give(record *wire.Record) {
 			q.take(record)
 		}
 	}
+	r.giveByPrefix(record)
+}
+
+func (r *Reader) giveByPrefix(record *wire.Record) {
 	r.byPrefix.Each(record.Topic, func(same []*Query) {
 		for _, q := range same {
 			q.take(record)
@@ -244,9 +249,7 @@ func (r *Reader) scan() error {
 			return err
 		}
 		r.share.note(records, r.at)
-		for i := range records {
-			r.give(&records[i])
-		}
+		r.giveAll(records)
 		r.at, budget, r.viewport.cost = e.Last, budget-r.viewport.cost, 0
 	}
 	return nil
