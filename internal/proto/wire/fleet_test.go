@@ -38,7 +38,7 @@ func FuzzRuns(f *testing.F) {
 	other.Commit, other.Topic, other.Offset = 8, []byte("commands/ad/shed"), 300
 	run, _ := AppendRun(nil, []Record{record, other})
 	for end := range run {
-		f.Add(record.AppendStamped(run[:end+1:end+1]))
+		f.Add(record.AppendStamped(run[: end+1 : end+1]))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		records, err := ExpandRuns(data)
