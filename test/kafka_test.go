@@ -465,7 +465,7 @@ func TestKafkaRecordsStayInTheirPartitionThroughASplit(t *testing.T) {
 	c.resize("split 0")
 	p.awaitTopic(0, 2)
 	p.expect("the new partition's records", p.read(1, p.committed("billing", 1)).values, "[]")
-	p.expect("whether its position holds the earlier ones", int64(c.positionsIn(1, "billing@meters")[0].Position) < uncommitted.next-1, false)
+	p.expect("whether its position holds the earlier ones", int64(c.positionsIn(1, "billing@meters")[0].Position) < uncommitted.offsets[0], true)
 	write("after")
 	for partition, want := range []string{"[before0 before1 after0]", "[after1]"} {
 		read := p.read(int32(partition), p.committed("billing", int32(partition)))
@@ -473,4 +473,5 @@ func TestKafkaRecordsStayInTheirPartitionThroughASplit(t *testing.T) {
 		p.expect("their commit", p.commit("billing", int32(partition), read.next), 0)
 		p.expect("the records from the earliest offset", p.read(int32(partition), p.offsetAt(int32(partition), kafkaEarliest)).values, want)
 	}
+	c.awaitKafkaLag(false)
 }

@@ -1,14 +1,12 @@
 package test
 
 import (
-	"crypto/rand"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"corvale.example/harrowgate/client"
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/pgtest"
 	"corvale.example/harrowgate/internal/ops/config"
@@ -132,29 +130,4 @@ func TestKafkaMergesTheRecordsOfAllGroupsThatDescendFromASalvagedOne(t *testing.
 	c.salvageParent(putBack)
 	p.awaitTopic(0, 4)
 	p.expect("the parent's partition", strings.Fields(strings.Join(p.read(0, p.committed("billing", 0)).values, "")), want)
-}
-
-// See journal/bugs/kafka-lacks-what-a-salvaged-parent-lost.md.
-func TestASplitsNewGroupKeepsTheRecordsThatAKafkaGroupHasYetToReadInTheParent(t *testing.T) {
-	p, unread := kafkaWithALostSplit(t, func(p *kafkaPeer) {
-		p.expect("a commit in the new group", p.commit("billing", 1, p.read(1, p.committed("billing", 1)).next), 0)
-		filler, payload := p.client(nameThatMoves(), 1), make([]byte, 128<<10)
-		p.eventually("the new group has deleted its first log", func() error {
-			for range 16 {
-				_, _ = rand.Read(payload)
-				p.publish(filler, "filler", string(payload))
-			}
-			p.command(argv("consume filler --name filler --skip-released"))
-			if served := p.command(argv("consume t --skip-released")); strings.Contains(served, nameThatMoves()) {
-				return fmt.Errorf("consume prints %q", served)
-			}
-			return nil
-		})
-		p.must(filler.Close(p.ctx()))
-	})
-	var shown error
-	if got := p.read(0, p.committed("billing", 0)); !slices.Equal(got.values, unread) {
-		shown = fmt.Errorf("the consumer group gets %q, with the code %d", got.values, got.code)
-	}
-	knownbug.Expect(t, shown)
 }

@@ -59,6 +59,8 @@ type conn struct {
 	upload   *upload.Upload // of the present request, if that is large
 	// negotiated says that it has asked for the versions here, and has not said that it is kafka-python.
 	negotiated bool
+	// ofDoor says that there is no client. The door itself asks, about the credential's positions.
+	ofDoor bool
 
 	mu      sync.Mutex
 	entered map[*hub.Hub]*edge.Conn
@@ -129,7 +131,7 @@ func (c *conn) enter(index int) (groups.Group, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	g := c.door.groups.Now().Set[index]
-	if c.entered[g.Hub] != nil {
+	if c.ofDoor || c.entered[g.Hub] != nil {
 		return g, nil
 	}
 	entered, refusal := g.Hub.Core.Open(g.Hub.Lock(), c.identity, terms, c)

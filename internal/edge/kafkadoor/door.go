@@ -86,6 +86,7 @@ func (d *Door) lock() time.Duration {
 func (d *Door) Serve(ctx context.Context, acceptor *accept.Acceptor, l *net.TCPListener, config *tls.Config, self wire.KafkaDoor) {
 	d.self.Store(&self)
 	d.workers.Go(func() { d.tick(ctx) })
+	d.workers.Go(func() { d.relayProgress(ctx) })
 	config.NextProtos = nil
 	acceptor.Serve(ctx, l, config, func(secure *tls.Conn, socket *accept.Socket) {
 		d.workers.Go(func() { d.serve(ctx, secure, socket) })

@@ -10,6 +10,7 @@ import (
 
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/reads"
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -52,7 +53,12 @@ func errand[T any](ctx context.Context, c *conn, group int, start func(now time.
 func (c *conn) try(ctx context.Context, group int, m *wire.KafkaRequest) *wire.KafkaAnswer {
 	cmd := wire.Command{Kind: wire.KindKafka, Key: wire.KeyOf(c.identity.Name), Name: []byte(c.identity.Name)}
 	a := errand(ctx, c, group, func(now time.Duration, core *edge.Core, done func(*wire.KafkaAnswer)) {
-		cmd.Heard, cmd.Body = core.Uplink.Heard(), m.AppendBody(nil)
+		sent := *m
+		if sent.AwaitsParent = core.Uplink.Format().Has(rule.KafkaFollowsParent); !sent.AwaitsParent && sent.Op >= wire.KafkaNextHeir {
+			done(nil)
+			return
+		}
+		cmd.Heard, cmd.Body = core.Uplink.Heard(), sent.AppendBody(nil)
 		core.Errand(now, &cmd, func(m wire.Message) {
 			a, _ := m.(*wire.KafkaAnswer)
 			done(a)

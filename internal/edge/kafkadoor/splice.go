@@ -144,6 +144,8 @@ func (c *conn) borrow(ctx context.Context, p partition, h heir, since int64) pie
 			return r.Commit > h.through || !owns.Serves(r.Commit, r.Credential, r.Topic)
 		})
 		switch {
+		case lent.Result == wire.Truncated && c.ofDoor:
+			from = lent.Place()
 		case lent.Result == wire.Truncated:
 			c.door.losses.Add(1)
 			c.warn("a Kafka partition may lack records", "reason", "its group has gone back to before a split, and the new group has deleted them",

@@ -15,8 +15,9 @@ import (
 type cluster struct {
 	groups   []*World
 	couriers couriers
-	billing  *billing // nil unless groups are split
-	archive  *archive // nil in most runs
+	billing  *billing    // nil unless groups are split
+	kafka    *kafkaHeirs // likewise, and only in focused runs
+	archive  *archive    // nil in most runs
 	orders   orders
 	emptying bool      // see features
 	owners   *wire.Map // with every fork that is committed; nil until a split is planned
@@ -107,6 +108,9 @@ func (c *cluster) finish() {
 	}
 	if crew := c.first().crew; crew != nil {
 		crew.finish()
+	}
+	if c.kafka != nil {
+		c.kafka.finish()
 	}
 	if c.billing != nil {
 		c.billing.finish()

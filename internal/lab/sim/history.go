@@ -29,6 +29,8 @@ func (o *oracle) learn(e vsr.Entry, answers []byte) map[*credential]bool {
 		var answer wire.Answer
 		switch {
 		case cmd.Kind >= wire.KindBroker || o.disowns(e, &cmd, frame):
+		case cmd.Kind == wire.KindKafka && o.w.cluster.kafka != nil:
+			o.w.cluster.kafka.learn(o.w, &cmd, frame)
 		case cmd.Kind == wire.KindKafka:
 			o.w.kafka.learn(e, &cmd, frame)
 		case cmd.Kind == wire.KindFleet || cmd.Kind == wire.KindHandOver:

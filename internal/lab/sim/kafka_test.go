@@ -22,6 +22,21 @@ func TestAKafkaGroupUnderFaults(t *testing.T) {
 	}
 }
 
+func TestAKafkaGroupAcrossSplitsUnderFaults(t *testing.T) {
+	slow.Skip(t)
+	t.Parallel()
+	run, _ := Focused("split", "kafka")
+	sum := Sweep(run, 1, 30, 1)
+	for _, failure := range sum.Failures {
+		t.Fatalf("with -focus split,kafka, seed %d: %v", failure.Seed, failure.Err)
+	}
+	for _, path := range []string{"position waits for the parent's", "position went back with the parent's"} {
+		if sum.Paths["kafka: "+path] == 0 {
+			t.Errorf("no seed met this: %s", path)
+		}
+	}
+}
+
 // The primary refuses a later commit without the log, so this one must follow the takeover before that is applied. Hardly one seed in a hundred does so.
 func TestAKafkaCoordinatorIsFencedOnceAnotherHasTheGroup(t *testing.T) {
 	t.Parallel()

@@ -29,9 +29,7 @@ type kafkaHistory struct {
 }
 
 func (g *kafkaGroup) recordsOf(share uint16, after, through wire.Commit) []*write {
-	return slices.DeleteFunc(g.w.oracle.between([]byte(kafkaTopic.Prefix), after, through), func(wr *write) bool {
-		return !wire.Share{Index: share, Count: kafkaShares}.Has([]byte(wr.device.cred.name))
-	})
+	return g.w.oracle.kafkaRecords(int(share), after, through)
 }
 
 // mayBeGone reports whether the cluster may have released or discarded a record of the topic above a number.

@@ -28,6 +28,8 @@ func (o *oracle) learnPositions(e vsr.Entry, records int) {
 		switch {
 		case isMQTTPosition(c.Name):
 			o.checkSubscriber(&c)
+		case c.Name == kafkaPosition && o.w.cluster.kafka != nil:
+			o.w.cluster.kafka.checkPosition(o.w, &c)
 		case c.Name == kafkaPosition:
 			o.w.kafka.checkPosition(&c)
 		case o.positions[c.Name] == 0 && c.Name != crewName:

@@ -236,6 +236,9 @@ func (w *World) playSplits(seed uint64, with features) Result {
 		if with.orders {
 			w.addControlRoom(seed).work()
 		}
+		if with.kafka {
+			w.cluster.addKafkaHeirs(seed)
+		}
 		w.cluster.splitOften()
 		w.addBilling(pick(w.rand, 0, 2)).work()
 		w.self.after(300*ms, w.misbehave)

@@ -286,6 +286,10 @@ const (
 	MovedOnlyByAMove Rule = 8 // a consumer's position counts as moved only when it rises
 	TopicAuthors     Rule = 8 // the ledger notes which gateway writes to a topic, so that other shares are not told of its losses
 
+	// Kafka.
+
+	KafkaFollowsParent Rule = 8 // a position in a split's child holds the records from before the split until its consumer group has passed them in the parent
+
 	// The client table.
 
 	UnfinishedSessions Rule = 8 // the table keeps the receipts and replies of just those sessions that their writers have not finished with

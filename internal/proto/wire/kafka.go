@@ -3,6 +3,8 @@ package wire
 import (
 	"encoding/binary"
 	"fmt"
+
+	"corvale.example/harrowgate/internal/proto/rule"
 )
 
 // From format 5 on, an edge's Kafka door keeps its consumer groups' offsets in the log. No client sends or gets these.
@@ -16,7 +18,7 @@ const (
 // A KafkaOp is what a KafkaRequest does. Each may be repeated safely.
 type KafkaOp uint8
 
-// The operations. Those before KafkaFetched are about one named position, and the rest about all of a credential's.
+// The operations. Those for which isNamed holds are about one named position, and most others about all of a credential's.
 const (
 	// KafkaOffsets returns the committed place of every share.
 	KafkaOffsets KafkaOp = iota + 1
@@ -30,18 +32,30 @@ const (
 	KafkaRecognize
 	// KafkaAssigned notes that the Client was assigned partitions as a member. Its group need have no position. It needs format 6.
 	KafkaAssigned
+
+	// With the last three, which need format 8, an edge makes a position in a split's child follow the one in its parent.
+
+	// KafkaNextHeir returns the first such position from the Serial'th consumer group on. It is of no credential.
+	KafkaNextHeir
+	// KafkaPositions returns the place of every share's position.
+	KafkaPositions
+	// KafkaPassed says that the parent's partition has no uncommitted record through each item's Through. Serial is the KafkaHeir's Made.
+	KafkaPassed
 )
 
-// The flags of a KafkaRequest. All but the first need format 6.
+func (op KafkaOp) isNamed() bool { return op < KafkaFetched || op >= KafkaPositions }
+
+// The flags of a KafkaRequest.
 const (
 	kafkaTake = 1 << iota
 	kafkaHasClient
 	kafkaLeft
+	kafkaAwaitsParent
 )
 
 // A KafkaRequest is about some shares of one prefix.
 //
-//	| op 1 | flags 1: take 1, client 2, left 4 | shares 2 | holder, serial: varints | name length 1 | name | prefix length 1 | prefix |
+//	| op 1 | flags 1: take 1, client 2, left 4, awaits parent 8 | shares 2 | holder, serial: varints | name length 1 | name | prefix length 1 | prefix |
 //	| client 8, if flagged | (share 1 | view 8 | after, through, last: varints | lost 1, if the client is flagged)... |
 type KafkaRequest struct {
 	Op KafkaOp
@@ -59,10 +73,16 @@ type KafkaRequest struct {
 	// Left comes with KafkaOffsets when the group's last reader has left. If Holder still has the group, it then forgets its readers.
 	// Client is then 0, or the Bound of an earlier answer, whose readers stay.
 	Left bool `format:"6"`
+
+	// AwaitsParent leaves it to KafkaPassed to move a position that is before its group's split. Edges set it whenever the format allows.
+	AwaitsParent bool `format:"8"`
 }
 
 // Format returns the lowest cluster format that understands the request.
 func (m *KafkaRequest) Format() Format {
+	if m.AwaitsParent || m.Op >= KafkaNextHeir {
+		return Format(rule.KafkaFollowsParent)
+	}
 	if m.Client != 0 || m.Left || m.Op >= KafkaRecognize {
 		return Format6
 	}
@@ -82,7 +102,7 @@ type KafkaItem struct {
 
 // AppendBody appends the command's body.
 func (m *KafkaRequest) AppendBody(b []byte) []byte {
-	flags := Flag(m.Take, kafkaTake) | Flag(m.Client != 0, kafkaHasClient) | Flag(m.Left, kafkaLeft)
+	flags := Flag(m.Take, kafkaTake) | Flag(m.Client != 0, kafkaHasClient) | Flag(m.Left, kafkaLeft) | Flag(m.AwaitsParent, kafkaAwaitsParent)
 	b = appendVarints(le.AppendUint16(append(b, byte(m.Op), flags), m.Shares), m.Holder, m.Serial)
 	b = AppendText(AppendText(b, m.Name), m.Prefix)
 	if m.Client != 0 {
@@ -102,7 +122,7 @@ func (m *KafkaRequest) Decode(body []byte) error {
 	c := NewCursor(body)
 	op, flags := KafkaOp(c.U8()), c.U8()
 	*m = KafkaRequest{Op: op, Shares: c.U16(), Holder: c.Varint(), Serial: c.Varint(), Name: string(c.Text()), Prefix: string(c.Text())}
-	m.Take, m.Left = flags&kafkaTake != 0, flags&kafkaLeft != 0
+	m.Take, m.Left, m.AwaitsParent = flags&kafkaTake != 0, flags&kafkaLeft != 0, flags&kafkaAwaitsParent != 0
 	if flags&kafkaHasClient != 0 {
 		m.Client = c.U64()
 	}
@@ -117,9 +137,9 @@ func (m *KafkaRequest) Decode(body []byte) error {
 	switch err := c.Finish("Kafka request"); {
 	case err != nil:
 		return err
-	case m.Op < KafkaOffsets || m.Op > KafkaAssigned || m.Shares == 0 || m.Shares > MaxShares:
+	case m.Op < KafkaOffsets || m.Op > KafkaPassed || m.Shares == 0 || m.Shares > MaxShares:
 		return fmt.Errorf("%w: Kafka operation %d on %d shares", ErrMalformed, m.Op, m.Shares)
-	case (m.Name != "") != (m.Op < KafkaFetched) || len(m.Name) > MaxName || (m.Take || m.Op == KafkaCommit) && (m.Holder == 0 || m.Name == ""):
+	case (m.Name != "") != m.Op.isNamed() || len(m.Name) > MaxName || (m.Take || m.Op == KafkaCommit) && (m.Holder == 0 || m.Name == ""):
 		return fmt.Errorf("%w: Kafka operation %d has the wrong name or holder", ErrMalformed, m.Op)
 	}
 	return nil
@@ -127,13 +147,26 @@ func (m *KafkaRequest) Decode(body []byte) error {
 
 // A KafkaAnswer answers a KafkaRequest.
 //
-//	| result 1 | (result 1 | view 8 | after, accepted, bound: varints)... |
+//	| result 1, plus 128 with an heir | heir: owner, prefix, name as length 1 and text, then made, next: varints | (result 1 | view 8 | after, accepted, bound: varints)... |
 type KafkaAnswer struct {
 	// Result is OK, or a refusal as in Positioned.
 	Result Result
-	// Items has one element for each of the request's, or for KafkaOffsets one for each share. KafkaFetched and KafkaAssigned have none.
+	// Items has one element for each of the request's, or for KafkaOffsets, KafkaPositions and an Heir one for each share.
+	// KafkaFetched, KafkaAssigned and KafkaPassed have none.
 	Items []KafkaPlace
+	// Heir answers KafkaNextHeir. It is nil after the last.
+	Heir *KafkaHeir `format:"8"`
 }
+
+// A KafkaHeir is a consumer group's position in a split's child, which depends on the one in the parent.
+// Each of the answer's items has the place of a share's position, and as Bound how far its group has come in the child's own partition.
+type KafkaHeir struct {
+	Owner, Prefix, Name string
+	Made                Commit
+	Next                uint64 // the Serial that asks for the one after it
+}
+
+const kafkaHasHeir = 128
 
 // A KafkaPlace is one share's part of a KafkaAnswer.
 //
@@ -158,7 +191,10 @@ type KafkaPlace struct {
 
 // Append appends the frame.
 func (m *KafkaAnswer) Append(b []byte) []byte {
-	out := append(Begin(b, TypeKafkaAnswer), byte(m.Result))
+	out := append(Begin(b, TypeKafkaAnswer), byte(m.Result)|Flag(m.Heir != nil, kafkaHasHeir))
+	if h := m.Heir; h != nil {
+		out = appendVarints(AppendText(AppendText(AppendText(out, h.Owner), h.Prefix), h.Name), uint64(h.Made), h.Next)
+	}
 	for _, item := range m.Items {
 		out = appendVarints(AppendU64(append(out, byte(item.Result)), item.View), item.After, item.Accepted, item.Bound)
 	}
@@ -168,7 +204,10 @@ func (m *KafkaAnswer) Append(b []byte) []byte {
 // Decode reads a body.
 func (m *KafkaAnswer) Decode(body []byte) error {
 	c := NewCursor(body)
-	*m = KafkaAnswer{Result: Result(c.U8())}
+	result := c.U8()
+	if *m = (KafkaAnswer{Result: Result(result &^ kafkaHasHeir)}); result&kafkaHasHeir != 0 {
+		m.Heir = &KafkaHeir{string(c.Text()), string(c.Text()), string(c.Text()), Commit(c.Varint()), c.Varint()}
+	}
 	for c.Len() > 0 && len(m.Items) < 2*MaxShares {
 		m.Items = append(m.Items, KafkaPlace{Result(c.U8()), Place{ViewID(c.U64()), Commit(c.Varint()), Commit(c.Varint())}, Commit(c.Varint())})
 	}

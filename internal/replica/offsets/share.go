@@ -24,7 +24,7 @@ type Span struct{ After, Through wire.Commit }
 
 // A Share is one consumer group's standing in one partition. Its methods return changed copies.
 type Share struct {
-	// Position is that of the named position.
+	// Position is that of the named position. In a split's child that may wait behind it, for the group's reading of the parent.
 	Position wire.Commit
 	// Committed is the number through which the group last said that it has read. It is at most Position.
 	Committed wire.Commit
@@ -45,7 +45,7 @@ type Loss struct {
 
 // At returns the share after its named position was found at a number. Another kind of reader may have advanced it.
 func (s Share) At(position wire.Commit) Share {
-	if position != s.Position {
+	if position > s.Position {
 		s = s.raise(position)
 		s.Committed, s.Quiet = position, position
 	}

@@ -75,6 +75,9 @@ func (t *Table) Named(source Source) (groups []*Group) {
 	return groups
 }
 
+// From returns the groups in order, without the first few. The caller must not change the result.
+func (t *Table) From(skip uint64) []*Group { return t.groups[min(skip, uint64(len(t.groups))):] }
+
 // Clone returns a copy that any goroutine may read.
 func (t *Table) Clone() *Table { return &Table{slices.Clone(t.groups), t.named, t.unnamed} }
 

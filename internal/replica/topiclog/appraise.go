@@ -320,8 +320,13 @@ func (r Appraiser) Kafka() Appraisal {
 			if item.Last != 0 {
 				best.Use = max(best.Use, r.Reader().Use)
 			}
-			if k.Op == wire.KafkaFetched && is.Position == was.Position {
+			switch {
+			case k.Op == wire.KafkaPassed:
+				to.Commit = k.positionAfter(g, item)
+			case k.Op == wire.KafkaFetched && is.Position == was.Position:
 				c.position, to.Commit = was.Reach(), is.Reach()
+			default: // a commit counts even if the position waits for the parent, which its client may read only afterwards
+				c.position = was.Position
 			}
 			if to.Commit <= c.position || !r.st.release.ledger.hasRecordAhead(&c) {
 				continue

@@ -137,6 +137,12 @@ func (k *kafkaCall) decide() {
 		k.recognize()
 	case wire.KafkaAssigned:
 		k.assigned()
+	case wire.KafkaNextHeir:
+		k.nextHeir()
+	case wire.KafkaPositions:
+		k.listPositions(k.group(k.Name))
+	case wire.KafkaPassed:
+		k.passed()
 	}
 }
 
@@ -150,6 +156,10 @@ func (k *kafkaCall) checkPosition() wire.Result {
 		return wire.Forbidden
 	case c.prefix != k.Prefix || c.shares != k.Shares:
 		return wire.Conflict
+	case k.Op == wire.KafkaPassed && uint64(c.created) != k.Serial:
+		return wire.NotFound // it was meant for an earlier position of this name
+	case k.Op == wire.KafkaPassed:
+		return wire.OK
 	}
 	for _, item := range k.Items {
 		if k.st.consumers.at(k.position(k.Name, item.Share)).holder != k.Holder {
@@ -173,20 +183,27 @@ func (k *kafkaCall) list() {
 	if k.Left && k.st.consumers.at(k.position(k.Name, 0)).holder == k.Holder {
 		g.Readers = readers.BackTo(format, k.Client)
 	}
+	if k.Take && k.AwaitsParent {
+		k.noteHolder(g)
+	}
 	if k.Take || !g.Readers.Equal(readers) {
 		k.changed = append(k.changed, g)
 	}
 }
 
-func (k *kafkaCall) commit() {
-	g := k.group(k.Name)
-	g.Readers = g.Readers.With(k.st.entry.Format, k.Client)
+func (k *kafkaCall) noteHolder(g *offsets.Group) {
 	if g.Holder != k.Holder {
 		g.Holder = k.Holder
 		for index := range g.Shares {
 			g.Shares[index].Serial = 0
 		}
 	}
+}
+
+func (k *kafkaCall) commit() {
+	g := k.group(k.Name)
+	g.Readers = g.Readers.With(k.st.entry.Format, k.Client)
+	k.noteHolder(g)
 	for _, item := range k.Items {
 		s, outcome := &g.Shares[item.Share], wire.KafkaPlace{Result: wire.OK}
 		through := item.Through
@@ -297,9 +314,12 @@ func (k *kafkaCall) store() {
 		g.Used = st.entry.At
 		st.kafka.Put(g)
 		for _, item := range k.Items {
-			ref, to := k.position(g.Name, item.Share), g.Shares[item.Share].Position
-			if ref != 0 && (k.Op == wire.KafkaCommit || to > st.consumers.pool.At(ref).position) {
-				if to < st.consumers.pool.At(ref).position {
+			ref := k.position(g.Name, item.Share)
+			if ref == 0 {
+				continue
+			}
+			if at, to := st.consumers.pool.At(ref).position, k.positionAfter(g, item); k.Op == wire.KafkaCommit || to != at {
+				if to < at {
 					st.rewindConsumer(ref, to)
 				}
 				st.advanceConsumer(ref, wire.Place{After: to})

@@ -62,8 +62,8 @@ func (k *kafkaCall) assigned() {
 
 // mayHaveLost reports whether records of the prefix above a share's position have been released or discarded since it was made.
 func (k *kafkaCall) mayHaveLost(g *offsets.Group, index uint16) bool {
-	c := k.st.consumers.at(k.position(g.Name, index))
-	return k.lacks(g, index, c.position) || k.st.discards.ReachBetween([]byte(k.Prefix), c.accepted, none) > c.position
+	c, position := k.st.consumers.at(k.position(g.Name, index)), g.Shares[index].Position
+	return k.lacks(g, index, position) || k.st.discards.ReachBetween([]byte(k.Prefix), c.accepted, none) > position
 }
 
 // canHold reports whether a position that went back to a number would hold every later record that can still be read.

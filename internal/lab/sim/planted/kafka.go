@@ -2,6 +2,7 @@ package main
 
 const (
 	kafkaCalls       = "internal/replica/broker/kafka.go"
+	kafkaHeirs       = "internal/replica/topiclog/kafkaheirs.go"
 	kafkaShare       = "internal/replica/offsets/share.go"
 	kafkaCoordinator = "internal/edge/kafkagroups/coordinator.go"
 )
@@ -17,5 +18,9 @@ var kafkaBugs = []bug{
 	{"kafka: a new coordinator's commits are taken for late", "internal/replica/topiclog/kafka.go", "g.Shares[index].Serial = 0", "_ = index"},
 	{"kafka: a replaced coordinator commits", "internal/replica/topiclog/kafka.go", "return wire.Fenced", "continue"},
 	{"kafka: a checkpoint forgets fetches", "internal/replica/offsets/table.go", "s.Fetched = append(s.Fetched, Span{number(), number()})", "_ = Span{number(), number()}"},
+	{"kafka: a child's position does not wait for the parent's", kafkaHeirs, "k.AwaitsParent && c.position < k.origin()", "false"},
+	{"kafka: any news from the parent frees a child's position", kafkaHeirs, "item.Through < k.origin():", "item.Through == 0:"},
+	{"kafka: a child's position waits for good", kafkaHeirs, "		if depends {", "		if depends && false {"},
+	{"kafka: a child's position passes its own uncommitted records", kafkaHeirs, "	default:\n		return own", "	default:\n		return max(own, item.Through)"},
 	{"kafka: a former member commits", kafkaCoordinator, "generation < 0 && (g == nil || g.state == empty)", "g.find(member) == nil"},
 }

@@ -1,0 +1,185 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
+)
+
+// This file is a Kafka consumer group in a cluster that is being split, with its oracle. It has one member, which reads each
+// group's partitions at a pace of their own, and edges that tell each child how far it has come in the parent.
+
+const kafkaHeirsHolder = 1 << 63
+
+type kafkaHeirs struct {
+	*kafkaGroup
+	serial uint64
+	groups [mostSplits + 2]struct {
+		resting time.Duration // its partitions are not read until then
+		shares  [kafkaShares]struct {
+			place    wire.Commit // the member's
+			highest  wire.Commit // that the log has taken a commit of
+			position wire.Commit
+		}
+	}
+}
+
+func (c *cluster) addKafkaHeirs(seed uint64) {
+	w := c.first()
+	h := &kafkaHeirs{kafkaGroup: w.newKafkaGroup(seed)}
+	w.kafka, c.kafka = nil, h
+	w.self.every(30*ms, func() { h.read(pick(h.dice, c.groups...)) })
+	w.self.every(60*ms, func() { h.relay(pick(h.dice, c.groups...)) })
+}
+
+// call sends a request to a group through any edge. Only a success is followed up.
+func (h *kafkaHeirs) call(g *World, m wire.KafkaRequest, then func(*wire.KafkaAnswer)) {
+	e := pick(h.dice, g.edges...)
+	if e.proc.dead || e.core.Uplink.Ready(e.proc.Now()) != nil || e.core.Uplink.Format() < wire.Format8 {
+		return
+	}
+	m.Shares, m.Prefix, m.AwaitsParent = kafkaShares, kafkaTopic.Prefix, true
+	h.send(e, &m, func(a *wire.KafkaAnswer) {
+		if a.Result == wire.OK {
+			then(a)
+		}
+	})
+}
+
+func (w *World) origin() wire.Commit {
+	if split := w.cluster.owners.SplitOf(w.index); split != nil {
+		return split.At
+	}
+	return 0
+}
+
+func (o *oracle) kafkaRecords(share int, after, through wire.Commit) []*write {
+	return slices.DeleteFunc(o.between([]byte(kafkaTopic.Prefix), after, through), func(wr *write) bool {
+		return !wire.Share{Index: uint16(share), Count: kafkaShares}.Has([]byte(wr.device.cred.name))
+	})
+}
+
+// read fetches from a group's partitions, and commits that.
+func (h *kafkaHeirs) read(g *World) {
+	own := &h.groups[g.index]
+	if h.chance(0.03) {
+		own.resting = h.w.now + pick(h.dice, 300*ms, time.Second, 4*time.Second)
+	}
+	if h.w.now < own.resting || g.oracle.positions[crewName] == 0 { // the clerks' oracle lets nothing be released before they begin
+		return
+	}
+	if own.shares[0].place == 0 {
+		h.call(g, wire.KafkaRequest{Op: wire.KafkaOffsets, Take: true, Holder: kafkaHeirsHolder, Name: kafkaPosition}, func(a *wire.KafkaAnswer) {
+			for share := range own.shares {
+				own.shares[share].place = a.Items[share].After
+			}
+		})
+		return
+	}
+	_, head := g.oracle.reference.Applied()
+	var items []wire.KafkaItem
+	for share, s := range own.shares {
+		item := wire.KafkaItem{Share: uint16(share), After: s.place, Through: head}
+		records := g.oracle.kafkaRecords(share, max(s.place, g.origin()), head)
+		if most := 1 + h.dice.IntN(8); len(records) > most && !h.w.healed {
+			records, item.Through = records[:most], records[most-1].commit
+		}
+		if len(records) > 0 {
+			item.Last = records[len(records)-1].commit
+		}
+		items = append(items, item)
+	}
+	h.call(g, wire.KafkaRequest{Op: wire.KafkaFetched, Items: items}, func(*wire.KafkaAnswer) {
+		var commits []wire.KafkaItem
+		for share, item := range items {
+			if s := &own.shares[share]; item.Last > s.place && h.chance(0.05) { // it seeks back, to before what it has fetched
+				commits = append(commits, wire.KafkaItem{Share: item.Share, Through: max(s.place-1, 1)})
+			} else {
+				s.place = max(s.place, item.Last)
+				commits = append(commits, wire.KafkaItem{Share: item.Share, Through: s.place})
+			}
+		}
+		h.serial++
+		h.call(g, wire.KafkaRequest{Op: wire.KafkaCommit, Holder: kafkaHeirsHolder, Serial: h.serial, Name: kafkaPosition, Items: commits}, func(*wire.KafkaAnswer) {})
+	})
+}
+
+// relay does for a child what kafkadoor does, with the parent's oracle in place of a search.
+func (h *kafkaHeirs) relay(child *World) {
+	split := h.w.cluster.owners.SplitOf(child.index)
+	if split == nil {
+		return
+	}
+	parent := h.w.cluster.groups[split.Parent]
+	h.call(child, wire.KafkaRequest{Op: wire.KafkaNextHeir}, func(listed *wire.KafkaAnswer) {
+		if listed.Heir == nil {
+			return
+		}
+		h.call(parent, wire.KafkaRequest{Op: wire.KafkaPositions, Name: listed.Heir.Name}, func(a *wire.KafkaAnswer) {
+			m := wire.KafkaRequest{Op: wire.KafkaPassed, Name: listed.Heir.Name, Serial: uint64(listed.Heir.Made)}
+			for share, position := range a.Items {
+				through := max(position.After, split.At)
+				if unread := parent.oracle.kafkaRecords(share, position.After, split.At); position.After < parent.origin() {
+					through = position.After
+				} else if len(unread) > 0 {
+					through = unread[0].commit - 1
+				}
+				m.Items = append(m.Items, wire.KafkaItem{Share: uint16(share), Through: through})
+			}
+			h.call(child, m, func(*wire.KafkaAnswer) {})
+		})
+	})
+}
+
+// learn follows a command in a group's log.
+func (h *kafkaHeirs) learn(g *World, cmd *wire.Command, frame wire.Frame) {
+	var m wire.KafkaRequest
+	var a wire.KafkaAnswer
+	if m.Decode(cmd.Body) != nil || a.Decode(frame.Body()) != nil {
+		g.failf("a Kafka request or its answer is malformed")
+	}
+	for i, item := range m.Items {
+		if s := &h.groups[g.index].shares[item.Share]; m.Op == wire.KafkaCommit && a.Result == wire.OK && a.Items[i].Result == wire.OK {
+			s.highest = max(s.highest, item.Through)
+		} else if m.Op == wire.KafkaCommit && a.Result == wire.OK && a.Items[i].Result == wire.Gap {
+			g.failf("a Kafka client that had fetched everything was refused its commit of %d", item.Through)
+		}
+	}
+}
+
+// checkPosition requires that a position has passed no record which is uncommitted in the group that stored it, unless that may be released.
+func (h *kafkaHeirs) checkPosition(g *World, p *broker.Consumer) {
+	share := int(p.Share.Index)
+	s := &h.groups[g.index].shares[share]
+	if p.Position < g.origin() && s.highest > g.origin() {
+		g.count("kafka: position waits for the parent's", 1)
+	}
+	if p.Position < min(s.position, g.origin()) {
+		g.count("kafka: position went back with the parent's", 1)
+	}
+	for _, wr := range g.oracle.kafkaRecords(share, s.position, p.Position) {
+		writer := g.cluster.owners.Writer(g.index, wr.commit)
+		if wr.commit > h.groups[writer].shares[share].highest && !wr.read && wr.discarded == 0 && !g.oracle.inheritedForOthers(wr) {
+			g.failf("the position of Kafka share %d passed over record %d, which is uncommitted in group %d", share, wr.commit, writer)
+		}
+	}
+	s.position = p.Position
+}
+
+// finish requires that the consumer group ceases to hold any record in any group.
+func (h *kafkaHeirs) finish() {
+	h.w.await(healLimit, func() string {
+		for _, g := range h.w.cluster.groups {
+			for share, s := range h.groups[g.index].shares {
+				if held := g.oracle.between([]byte(kafkaTopic.Prefix), s.position, g.oracle.lastRecord()); len(held) > 0 {
+					return fmt.Sprintf("Kafka share %d holds record %d in group %d", share, held[0].commit, g.index)
+				}
+			}
+		}
+		return ""
+	})
+	h.stopped = true
+}
