@@ -1,6 +1,7 @@
 package kafkadoor
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"math"
@@ -14,13 +15,16 @@ import (
 // The records from before a split are in the parent's partitions. If the parent has since gone back to an older disk or
 // backup, its log skips their numbers, and only the groups that took their gateways have them. This file splices
 // those records into the parent's partitions, at the offsets that they always had.
+//
+// The last entries of that disk may never have been committed, and then the numbers went to other records.
+// The new groups have only committed ones, so wherever the two logs differ, theirs count.
 
 // spliceBytes is about the most that a stream takes from each log at a time.
 const spliceBytes = 64 << 10
 
 const lastCommit = wire.Commit(math.MaxUint64)
 
-// An heir is a group whose log has the numbers above after and through through, which another's has lost.
+// An heir is a group whose log has the numbers above after and through through, which another's has lost or may have used otherwise.
 type heir struct {
 	group          int
 	after, through wire.Commit
@@ -30,6 +34,8 @@ type heir struct {
 type piece struct {
 	wire.Delivery
 	records []wire.Record
+	// partial says that borrow has passed numbers which the heir has deleted or lost.
+	partial bool
 }
 
 // splitsWithin reports whether a group was split at a number from first through last.
@@ -53,7 +59,7 @@ func (c *conn) heirs(ctx context.Context, p partition, reach wire.Commit) (heirs
 		switch probe := c.readPiece(ctx, p, wire.Place{After: split.At}, wire.Fetch{Until: split.At + 1, Limit: 1}); {
 		case probe.Result == wire.RetryLater && !probe.Archived: // a skipped number is refused without the store
 			return nil, false
-		case probe.Foreign && probe.SurelyForeign():
+		case probe.Foreign:
 			heirs = append(heirs, heir{group, probe.Floor, split.At})
 		}
 	}
@@ -105,6 +111,7 @@ func (c *conn) splice(ctx context.Context, p partition, from wire.Place, had wir
 	if own.Foreign && own.SurelyForeign() && slices.ContainsFunc(heirs, func(h heir) bool { return h.after < from.After }) {
 		own = c.readBeyond(ctx, p, own, from.After, m) // the client stands among spliced records
 	}
+	var borrowed []wire.Record
 	for _, h := range heirs {
 		if h.after = max(h.after, from.After, had); own.Result != wire.OK || h.after >= min(h.through, own.Through) {
 			continue
@@ -113,20 +120,41 @@ func (c *conn) splice(ctx context.Context, p partition, from wire.Place, had wir
 		if lent.Result != wire.OK {
 			return later
 		}
-		if own.records = append(own.records, lent.records...); lent.Through < min(h.through, own.Through) {
+		if borrowed = append(borrowed, lent.records...); lent.Through < min(h.through, own.Through) {
 			own.Through, own.CaughtUp = lent.Through, false
 		}
+		owns := wire.Ownership{Map: c.door.groups.Now().Map, Group: h.group}
+		own.records = slices.DeleteFunc(own.records, func(r wire.Record) bool {
+			return !lent.partial && h.after < r.Commit && r.Commit <= h.through && owns.Serves(r.Commit, r.Credential, r.Topic)
+		})
 	}
-	// A salvaged disk's last entries are in both logs.
-	slices.SortStableFunc(own.records, func(a, b wire.Record) int { return cmp.Compare(a.Commit, b.Commit) })
-	a := &reads.Answer{Delivery: own.Delivery, Buffer: make([]byte, wire.DeliveryHeadSize)}
+	return c.merge(p, own.Delivery, append(borrowed, own.records...))
+}
+
+// merge makes an answer of the records through its end. Of two with one number it takes the first.
+func (c *conn) merge(p partition, d wire.Delivery, records []wire.Record) *reads.Answer {
+	slices.SortStableFunc(records, func(a, b wire.Record) int { return cmp.Compare(a.Commit, b.Commit) })
+	a := &reads.Answer{Delivery: d, Buffer: make([]byte, wire.DeliveryHeadSize)}
 	a.Count = 0
-	for _, r := range slices.CompactFunc(own.records, func(a, b wire.Record) bool { return a.Commit == b.Commit }) {
-		if r.Commit <= a.Through {
+	for i, r := range records {
+		switch {
+		case r.Commit > a.Through:
+		case i == 0 || records[i-1].Commit != r.Commit:
 			a.Buffer, a.Count = r.AppendStamped(a.Buffer), a.Count+1
+		case !bytes.Equal(records[i-1].Credential, r.Credential):
+			c.mayLack(p, r.Commit-1, "its group was salvaged with an uncommitted record, and a new group has another at that offset")
 		}
 	}
 	return a
+}
+
+// mayLack tells the operator of records after a number that a client passes without an error.
+func (c *conn) mayLack(p partition, after wire.Commit, reason string) {
+	if !c.ofDoor {
+		c.door.losses.Add(1)
+		c.warn("a Kafka partition may lack records", "reason", reason,
+			"topic", p.topic.Name, "partition", p.group*int(p.topic.Shares)+int(p.share), "offset", kafka.Offset(after))
+	}
 }
 
 // borrow returns an heir's first records of a partition, of the gateways that it has now.
@@ -135,21 +163,19 @@ func (c *conn) borrow(ctx context.Context, p partition, h heir, since int64) pie
 	owns := wire.Ownership{Map: c.door.groups.Now().Map, Group: h.group}
 	generation, _ := owns.Map.LastSplit(h.group) // with which the replica leaves out the other gateways' records
 	there, m := partition{source{p.topic, h.group}, p.share}, wire.Fetch{Since: since, Generation: uint8(generation)}
-	for from := (wire.Place{After: h.after}); ; {
+	for from, partial := (wire.Place{After: h.after}), false; ; {
 		lent := c.readPiece(ctx, there, from, m)
+		partial = partial || lent.Foreign || lent.Result == wire.Truncated || lent.Released
 		if lent.Foreign { // it has gone back too
 			lent = c.readBeyond(ctx, there, lent, from.After, m)
 		}
+		lent.partial = partial
 		lent.records = slices.DeleteFunc(lent.records, func(r wire.Record) bool {
 			return r.Commit > h.through || !owns.Serves(r.Commit, r.Credential, r.Topic)
 		})
 		switch {
-		case lent.Result == wire.Truncated && c.ofDoor:
-			from = lent.Place()
 		case lent.Result == wire.Truncated:
-			c.door.losses.Add(1)
-			c.warn("a Kafka partition may lack records", "reason", "its group has gone back to before a split, and the new group has deleted them",
-				"topic", p.topic.Name, "partition", p.group*int(p.topic.Shares)+int(p.share), "offset", kafka.Offset(from.After))
+			c.mayLack(p, from.After, "its group has gone back to before a split, and the new group has deleted them")
 			from = lent.Place()
 		case lent.Result != wire.OK || len(lent.records) > 0 || lent.Through >= h.through:
 			return lent

@@ -52,6 +52,8 @@ type stream struct {
 	unread [][]byte      // of its records
 	// splicesTo is set when it comes to a split of its group. Its answers are made by conn.splice until it is beyond the splits through that number.
 	splicesTo wire.Commit
+	// uncertain is the end of a salvaged disk's last entries, if it has come to those before a split. It splices through there too.
+	uncertain wire.Commit
 	spliced   chan *reads.Answer // for the one that is being made or taken, if any
 	cancel    context.CancelFunc // ends the making
 }
@@ -102,7 +104,7 @@ func (*stream) Acked() uint64 { return 0 }
 
 // ask starts a read from the place. The caller holds s.mu, as for next and taken.
 func (s *stream) ask(m wire.Fetch) {
-	if s.splicesTo != 0 && s.atSplit(s.splicesTo) {
+	if s.splicesTo != 0 && s.atSplit(s.splicesTo) || s.place.After < s.uncertain && s.atSplit(lastCommit) {
 		ctx, cancel := context.WithCancel(context.Background())
 		spliced, place, had := make(chan *reads.Answer, 1), s.place, max(s.quiet, s.origin)
 		s.asking, s.spliced, s.cancel = true, spliced, cancel
@@ -112,7 +114,7 @@ func (s *stream) ask(m wire.Fetch) {
 		})
 		return
 	}
-	if s.splicesTo = 0; s.client == nil {
+	if s.splicesTo, s.uncertain = 0, 0; s.client == nil {
 		s.client = reads.NewClient(s)
 	}
 	s.lastID += 1 << 32
@@ -142,6 +144,9 @@ func (s *stream) next() *reads.Answer {
 	case a == nil:
 	case s.spliced == nil && a.Result == wire.OK && a.Through > s.place.After && s.atSplit(a.Through-1):
 		s.splicesTo = a.Through - 1
+		s.stop()
+	case s.spliced == nil && a.Result == wire.OK && a.UncertainThrough > s.place.After && s.atSplit(lastCommit):
+		s.uncertain = a.UncertainThrough
 		s.stop()
 	case s.spliced == nil && a.Foreign && s.atSplit(lastCommit):
 		s.splicesTo = lastCommit

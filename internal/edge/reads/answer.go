@@ -31,6 +31,8 @@ type Answer struct {
 	wire.Delivery
 	// Buffer, if set, is a frame that the host gave to Core.Frame. After Taken it is the host's again.
 	Buffer []byte
+	// UncertainThrough, unless 0, says that it passes some of a restored log's last entries, and where those end: see wire.Withheld.Uncertain.
+	UncertainThrough wire.Commit
 
 	parts   [][]byte // its records, if it has no Buffer
 	client  *Client

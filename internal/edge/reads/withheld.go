@@ -23,6 +23,11 @@ func (c *Core) withhold(r *reader, a *Answer) {
 	if r.Gateway {
 		a.WentBack = w.Through()
 	}
+	for _, tail := range w.Uncertain {
+		if a.follows < tail.End && tail.Shared < a.Through {
+			a.UncertainThrough = max(a.UncertainThrough, tail.End)
+		}
+	}
 	if a.Count == 0 || a.follows >= a.WentBack {
 		return
 	}
