@@ -1,6 +1,7 @@
 package test
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"os"
@@ -16,6 +17,7 @@ import (
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/proto/kafka"
+	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -94,6 +96,22 @@ func TestANewKafkaPythonIsMovedOnInAPartitionWithoutRecords(t *testing.T) {
 			return nil
 		})
 	}
+}
+
+// kafka-python closes a connection on which anything arrives unasked, and at its coordinator it may then never get to ask.
+func TestAKafkaConnectionGetsNoSessionTicket(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c.addKafkaTopic(1)
+	p := c.kafkaPeer("billing").awaitTopic(0, 1)
+	config := p.credential.ClientTLS(pki.RoleEdge)
+	config.ClientSessionCache = tls.NewLRUClientSessionCache(1)
+	conn, err := tls.Dial("tcp", c.Config.KafkaAddresses()[0], config)
+	c.must(err)
+	p.conn = conn
+	_, err = p.exchange(new(kmsg.ListGroupsRequest))
+	c.must(err)
+	_, sent := config.ClientSessionCache.Get(config.ServerName)
+	p.expect("whether the edge has sent one", sent, false)
 }
 
 func TestAKafkaMemberCanJoinInTheVersionsThatAiokafkaSends(t *testing.T) {

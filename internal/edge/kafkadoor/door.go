@@ -87,7 +87,8 @@ func (d *Door) Serve(ctx context.Context, acceptor *accept.Acceptor, l *net.TCPL
 	d.self.Store(&self)
 	d.workers.Go(func() { d.tick(ctx) })
 	d.workers.Go(func() { d.relayProgress(ctx) })
-	config.NextProtos = nil
+	// kafka-python closes a connection on which anything arrives before its first request, as a session ticket does.
+	config.NextProtos, config.SessionTicketsDisabled = nil, true
 	acceptor.Serve(ctx, l, config, func(secure *tls.Conn, socket *accept.Socket) {
 		d.workers.Go(func() { d.serve(ctx, secure, socket) })
 	})

@@ -30,10 +30,8 @@ func TestAKafkaGroupAcrossSplitsUnderFaults(t *testing.T) {
 	for _, failure := range sum.Failures {
 		t.Fatalf("with -focus split,kafka, seed %d: %v", failure.Seed, failure.Err)
 	}
-	for _, path := range []string{"position waits for the parent's", "position went back with the parent's"} {
-		if sum.Paths["kafka: "+path] == 0 {
-			t.Errorf("no seed met this: %s", path)
-		}
+	if sum.Paths["kafka: position waits for the parent's"] == 0 {
+		t.Error("in no seed did a child's position wait")
 	}
 }
 

@@ -95,12 +95,13 @@ func (h *kafkaHeirs) read(g *World) {
 	h.call(g, wire.KafkaRequest{Op: wire.KafkaFetched, Items: items}, func(*wire.KafkaAnswer) {
 		var commits []wire.KafkaItem
 		for share, item := range items {
-			if s := &own.shares[share]; item.Last > s.place && h.chance(0.05) { // it seeks back, to before what it has fetched
-				commits = append(commits, wire.KafkaItem{Share: item.Share, Through: max(s.place-1, 1)})
-			} else {
-				s.place = max(s.place, item.Last)
-				commits = append(commits, wire.KafkaItem{Share: item.Share, Through: s.place})
+			s := &own.shares[share]
+			if s.place = max(s.place, item.Last); h.chance(0.1) {
+				if had := g.oracle.kafkaRecords(share, g.origin(), s.place); len(had) > 0 { // it seeks back
+					s.place = pick(h.dice, had...).commit - 1
+				}
 			}
+			commits = append(commits, wire.KafkaItem{Share: item.Share, Through: s.place})
 		}
 		h.serial++
 		h.call(g, wire.KafkaRequest{Op: wire.KafkaCommit, Holder: kafkaHeirsHolder, Serial: h.serial, Name: kafkaPosition, Items: commits}, func(*wire.KafkaAnswer) {})
