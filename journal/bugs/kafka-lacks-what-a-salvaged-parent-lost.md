@@ -12,6 +12,4 @@
 - **What failed:** Reading the parent from a skipped number under the last shared view. A view ends where the next begins, so that place is refused too.
 - **Cost:** Each stream asks two more questions as it passes a split, and so does each commit of an offset from before one. Spliced records come 64 KiB at a time, and wait while the new group is down.
 - **Test:** `TestKafkaServesTheRecordsThatOnlyTheChildOfASalvagedGroupHas` and `TestKafkaMergesTheRecordsOfAllGroupsThatDescendFromASalvagedOne`. The independent test's script now gets all 260. No test has a restore or promotion in which only the child has such records.
-- **Still open:** A consumer group's position in the child passes the split at its first fetch there, whatever it has read of the parent. If no other reader holds those records, the child can delete them before the group gets them. The edge then logs that, and `HarrowgateKafkaClientMetLoss` fires, but the client gets no error: `TestASplitsNewGroupKeepsTheRecordsThatAKafkaGroupHasYetToReadInTheParent`.
-  Left to try: keep the position in the child at the split's inheritance until the coordinator has seen the parent's pass the split. That changes replicated state.
-  If the salvaged disk's last entries were never committed, the child may have other records at those numbers. An offset can name only one, and Kafka clients get the parent's.
+- **What followed:** [The child could delete those records too soon](kafka-position-passed-a-split-too-soon.md), and [the salvaged disk's last entries could hide them](kafka-served-a-salvaged-parents-record-for-its-childs.md).
