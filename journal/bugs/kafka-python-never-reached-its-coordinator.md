@@ -6,3 +6,5 @@
 - **Fix:** The Kafka door sends no tickets. With that, none of 6 such members stopped.
 - **Cost:** Each Kafka connection takes a full handshake.
 - **Test:** `TestAKafkaConnectionGetsNoSessionTicket`.
+- **The refusals were not reproduced.** Thirty-six members of three releases ran through a salvage, most in a split cluster. Six of them committed by hand, under load. Only release 2.1.1 got `POLICY_VIOLATION`, just before it joined again.
+  It had gone on from its offset in the lost history, and the restored log had not noted its fetches of the records before that. The refusal is right, since the log cannot tell it from a client that had jumped. A member reads its offsets anew when it joins. By the code, a program that keeps its old offset is refused until it seeks to the committed one.
