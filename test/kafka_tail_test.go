@@ -48,7 +48,7 @@ func TestKafkaServesAChildsRecordsAtNumbersThatASalvagedParentHasUsedOtherwise(t
 	} {
 		t.Run(name, func(t *testing.T) {
 			p, acknowledged := kafkaAfterADeposedParent(t, tail.gateway, tail.topic, tail.writes)
-			want := append(acknowledged, p.store("later@group-0", 1)...)
+			want := slices.Concat(acknowledged, p.store("later@group-0", 1))
 			first := p.readSome(0, p.committed("billing", 0), 1)
 			p.expect("a commit of the first", p.commit("billing", 0, first.next), 0)
 			p.nextEdge()
