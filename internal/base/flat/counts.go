@@ -33,7 +33,10 @@ func (c *Counts) Add(word uint64, change int) int {
 	old := c.find(word)
 	count := int(old&countMask) + change
 	if old&countMask == countMask {
-		count = c.large[word] + change
+		if count = c.large[word] + change; count >= countMask {
+			c.large[word] = count
+			return count
+		}
 		delete(c.large, word)
 	}
 	if count >= countMask {

@@ -20,9 +20,12 @@ func (m *Position) MayBeBrief() bool {
 }
 
 // Check returns the hash that stands for the operation's position and view.
-func (m *Position) Check() uint64 {
-	b := make([]byte, 0, 3+MaxName+2*MaxTopic+16)
-	return xxh3.Hash(AppendU64(AppendU64(AppendText(AppendText(AppendText(b, m.Name), m.Prefix), m.Filter), m.Made), m.View))
+func (m *Position) Check() uint64 { return PositionCheck(m.Name, m.Prefix, m.Filter, m.Made, m.View) }
+
+// PositionCheck is Position.Check, given the fields that it depends on.
+func PositionCheck(name, prefix, filter []byte, made Commit, view ViewID) uint64 {
+	b := make([]byte, 0, 128)
+	return xxh3.Hash(AppendU64(AppendU64(AppendText(AppendText(AppendText(b, name), prefix), filter), made), view))
 }
 
 // PackAdvance makes the command a brief p. Heard must be set. The body is appended to b.

@@ -29,6 +29,7 @@ type run struct {
 	summaries []summary    // one for each step
 	writes    []wire.Write // of all the steps
 	topics    []uint64     // the topiclog.Hash of each write
+	keys      []wire.Key   // of the recipients of fleet commands; a step's are from its summary's firstKey on
 
 	// Its first steps may have been scouted. found then has the topic of each of their writes, or 0, while topiclog.Prefetcher.Numbering stays the same.
 	scouted   int
@@ -37,10 +38,12 @@ type run struct {
 }
 
 // fill replaces the run with the next one, of about so many commands and writes at most.
-func (a *run) fill(most int) {
+// A key takes as long to make as the rest of a confirmation. So if the commands are not an entry's, it leaves
+// out those of recipients, and those of positions whose edges had heard of the latest revocation.
+func (a *run) fill(most int, logged bool, revoked wire.Commit) {
 	steps, writes, topics := a.steps[:0], a.writes[:0], a.topics[:0]
-	a.scouted, a.found, a.summaries = 0, a.found[:0], a.summaries[:0]
-	for len(steps) < most && len(writes) < most {
+	a.scouted, a.found, a.summaries, a.keys = 0, a.found[:0], a.summaries[:0], a.keys[:0]
+	for len(steps) < most && len(writes) < most && len(a.keys) < keysPerWrite*most {
 		steps, writes = withRoom(steps, 1), withRoom(writes, wire.MaxWindow)
 		s := &steps[:len(steps)+1][len(steps)]
 		s.Submit.Writes, s.FirstTopic = writes[len(writes):], len(writes)
@@ -48,9 +51,13 @@ func (a *run) fill(most int) {
 			break
 		}
 		flat.FetchBytes(a.walk.Rest())
-		s.Command.FillKey()
-		_, chosen := wire.ChosenGroup(s.Command.Name)
-		s.Ordinary = s.WellFormed && s.Submit.MQTT == nil && !chosen
+		if logged || s.Command.Kind != wire.KindPosition || s.Command.Heard < revoked {
+			s.Command.FillKey()
+		}
+		if s.WellFormed && s.Submit.MQTT == nil {
+			_, chosen := wire.ChosenGroup(s.Command.Name)
+			s.Ordinary = !chosen
+		}
 		for i := range s.Submit.Writes {
 			s.Ordinary = s.Ordinary && !wire.IsAudit(s.Submit.Writes[i].Topic)
 			topics = append(topics, topiclog.Hash(s.Submit.Writes[i].Topic))
@@ -58,11 +65,28 @@ func (a *run) fill(most int) {
 		steps, writes = steps[:len(steps)+1], writes[:len(topics)]
 		a.summaries = withRoom(a.summaries, 1)[:len(steps)]
 		a.summaries[len(steps)-1].fill(s)
+		if a.summaries[len(steps)-1].firstKey = uint32(len(a.keys)); logged && s.Command.Kind == wire.KindFleet {
+			a.keys = appendRecipientKeys(a.keys, s.Command.Body)
+		}
 	}
 	// What is left of a longer run would keep its entry in memory.
 	clear(a.steps[min(len(steps), len(a.steps)):])
 	clear(a.writes[min(len(writes), len(a.writes)):])
 	a.steps, a.writes, a.topics = steps, writes, topics
+}
+
+// keysPerWrite keys take about the memory of one write.
+const keysPerWrite = 8
+
+// appendRecipientKeys appends one for each name in a fleet request.
+func appendRecipientKeys(keys []wire.Key, request []byte) []wire.Key {
+	var m wire.FleetRequest
+	if m.Decode(request) == nil {
+		for _, name := range m.Part.Names.All() {
+			keys = append(keys, wire.KeyOf(string(name)))
+		}
+	}
+	return keys
 }
 
 // withRoom is slices.Grow, but doubles. Growing by a quarter at a time made an eighth of a primary's garbage.
@@ -74,7 +98,7 @@ func withRoom[T any](list []T, n int) []T {
 }
 
 // room returns how many commands and writes it has memory for.
-func (a *run) room() int { return cap(a.steps) + cap(a.writes) }
+func (a *run) room() int { return cap(a.steps) + cap(a.writes) + cap(a.keys)/keysPerWrite }
 
 const (
 	// An entry's first maxDecoded commands, or writes, are decoded ahead. Apply decodes the rest.
@@ -87,7 +111,7 @@ var spareAgendas = sync.Pool{New: func() any { return new(agenda) }}
 
 // recycle offers a's memory to another entry, unless most of it was not needed.
 func (a *agenda) recycle() {
-	if a.room() <= 8*(len(a.steps)+len(a.writes)+groupSize) {
+	if a.room() <= 8*(len(a.steps)+len(a.writes)+len(a.keys)/keysPerWrite+groupSize) {
 		spareAgendas.Put(a)
 	}
 }
@@ -110,7 +134,7 @@ func (b *Broker) DecodeAhead(e *vsr.Entry) {
 	}
 	defer a.decoding.Done()
 	a.walk.Start(e)
-	a.fill(maxDecoded)
+	a.fill(maxDecoded, true, 0)
 	b.scout(a)
 	d.mu.Lock()
 	d.room += a.room()

@@ -35,6 +35,7 @@ func (b *Broker) appraise(commands []byte, readers topiclog.Appraiser) (list []A
 			a = readers.Kafka()
 		case cmd.Kind == wire.KindBarrier || cmd.Kind == wire.KindMQTTPositions || cmd.Kind == wire.KindMQTTRetained:
 			a.Use = NoUse // the primary answers it without the log
+		case cmd.Kind == wire.KindPosition && readers.Screens() && b.topicLog.RaisesPosition():
 		case cmd.Kind == wire.KindPosition && b.topicLog.DecodePosition(&p) == nil:
 			a = readers.Position(&p)
 		case cmd.Kind == wire.KindClose && c.Decode(cmd.Body) == nil && c.Session <= wire.SessionID(b.entry.Commit) && !b.isLive(c.Session):

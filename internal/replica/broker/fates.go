@@ -44,11 +44,12 @@ func (b *Broker) fleetRequest(out *[]byte) {
 		result = wire.RetryLater
 	case call.Op == wire.FleetSend:
 		b.writers.sample(b.entry, b)
+		call.Keys = b.ahead.keysOfPart()
 		result, reason = b.fates.Send(call, max(leastFleetBytes, b.limits.Current().KeepBytes/4), func() string { return b.storePart(&call.Part) })
 	case call.Op == wire.FleetCancel:
 		result, reason = b.fates.Cancel(call)
 	case call.Page == 0:
-		b.fates.ReviewCommand(call.ID, b.topicLog.ExpectsConfirmation)
+		b.fates.ReviewCommand(call.ID, b.prospect())
 	}
 	b.entry.Fold(uint64(result), uint64(call.At))
 	if out != nil {
@@ -65,21 +66,9 @@ func (b *Broker) answerFleet(dst []byte, call fates.Call, result wire.Result, re
 		a.Data = append(a.Data, "; if it was sent in the time that a salvage has lost, gateways may have had it"...)
 	}
 	if a.Result == wire.OK && call.Op == wire.FleetSend && len(dst) <= mostPageBytes {
-		a.Data = unknownRecipients(&call.Part, b.topicLog.Register().Follows).Data()
+		a.Data = b.topicLog.Register().Unknown(&call.Part, call.Keys).Data()
 	}
 	return a.Append(dst)
-}
-
-func unknownRecipients(p *wire.FleetPart, follows func(gateway string, topic []byte) bool) *wire.UnknownRecipients {
-	var unknown wire.UnknownRecipients
-	var topic []byte
-	for _, name := range p.Names.All() {
-		topic = p.Topic.AppendTopic(topic[:0], name)
-		if !follows(string(name), topic) {
-			unknown.Add(1, string(name))
-		}
-	}
-	return &unknown
 }
 
 // storePart makes a record for each recipient, or for none.
@@ -103,9 +92,10 @@ func (b *Broker) storePart(p *wire.FleetPart) (refusal string) {
 			made = append(made, refs[i])
 		}
 	}
+	author := wire.ShareMarkOf(b.entry.Command.Name)
 	for i, ref := range refs[:p.Count] {
 		at := b.entry.At + wire.Commit(i)
-		offset := b.topicLog.Append(ref, at, wire.ShareMarkOf(b.entry.Command.Name))
+		offset := b.topicLog.Append(ref, at, author)
 		b.verdict.add(verdict{commit: at, offset: offset})
 		b.entry.Fold(uint64(ref)<<40+offset, uint64(at))
 	}
@@ -239,7 +229,12 @@ func (h topicsHost) GatewayAdvanced(gateway string, over topiclog.Scope, from, t
 		return
 	}
 	b.fates.Advance(b.ExpiryClock(), b.entry.At)
-	settled := b.fates.Confirm(b.entry.Format, []byte(gateway), from, to, unhanded, func(topic []byte, commit wire.Commit) fates.Passage {
+	cmd := &b.entry.Command
+	sender := fates.Gateway{Name: cmd.Name, Reader: wire.ReaderOf(cmd.Key)}
+	if !cmd.Packed || string(cmd.Name) != gateway { // any other key is only the edge's word
+		sender = fates.Gateway{Name: []byte(gateway), Reader: wire.ReaderOf(wire.KeyOf(gateway))}
+	}
+	settled := b.fates.Confirm(b.entry.Format, sender, from, to, unhanded, func(topic []byte, commit wire.Commit) fates.Passage {
 		if !over.Covers(topic) {
 			return fates.NotCovered
 		}
@@ -275,7 +270,7 @@ func (b *Broker) reviewFates(elapsed time.Duration, empty bool) {
 	if !empty {
 		n = max(1, int(min(fates.ReviewStep, 1+elapsed/reviewEvery))-steps*reviewsPerStep)
 	}
-	b.fates.ContinueReview(n, b.topicLog.ExpectsConfirmation)
+	b.fates.ContinueReview(n, b.prospect())
 }
 
 var fleetSection = section{

@@ -29,6 +29,7 @@ type lookahead struct {
 	clients tablehook.Hooks // of the client table
 	tags    flat.Lookups
 	readers []uint64 // the hashes of the gateways that use their positions
+	records []uint64 // those of the topics that confirmations or a review will look up
 	logged  bool     // the commands are an entry's, so they may confirm fleet commands
 	turned  int      // how many of the group's commands have needed their steps
 }
@@ -59,7 +60,7 @@ func (b *Broker) next() bool {
 			if len(a.walk.Rest()) == 0 {
 				return false
 			}
-			a.fill(groupWrites)
+			a.fill(groupWrites, a.logged, b.revocations.Newest())
 			if a.next, a.prefetched = 0, 0; len(a.steps) == 0 {
 				return false
 			}
@@ -80,6 +81,9 @@ func (a *lookahead) turnToStep() {
 	}
 	a.clients.LikelyReceipt(flat.Ref(a.summary.Place))
 }
+
+// keysOfPart returns those of the running fleet request's names, and perhaps more.
+func (a *lookahead) keysOfPart() []wire.Key { return a.keys[a.summary.firstKey:] }
 
 // knownTopic returns the topic of the run's write i, if prefetching has found it, and otherwise 0.
 func (a *lookahead) knownTopic(topics topiclog.Prefetcher, i int) flat.Ref {
@@ -163,20 +167,30 @@ func (b *Broker) prefetchGroup() {
 		flat.FetchSlice(a.steps[a.prefetched:end])
 	}
 	if a.turned = 0; len(a.readers) > 0 {
-		topics.Positions(a.readers)
-		a.readers = a.readers[:0]
-		prefetchConfirmations(&b.fates, topics)
+		if a.logged {
+			b.fates.PrefetchConfirmations(topics.LostThrough(), a.expectTopic)
+		}
+		a.prefetchReaders(topics)
 	}
 }
 
-// prefetchConfirmations asks for the fleet commands that the group's gateways may confirm, and for their topics.
-func prefetchConfirmations(commands *fates.Table, topics topiclog.Prefetcher) {
-	if !commands.Awaits() {
-		return
-	}
-	hashes := make([]uint64, 0, groupSize)
-	commands.PrefetchConfirmations(func(topic []byte) { hashes = append(hashes, topiclog.Hash(topic)) })
-	topics.Guess(make([]flat.Ref, 0, groupSize), hashes)
+func (a *lookahead) expectTopic(topic []byte) { a.records = append(a.records, topiclog.Hash(topic)) }
+
+// prefetchReaders asks for the positions and the topics that are expected.
+func (a *lookahead) prefetchReaders(topics topiclog.Prefetcher) {
+	topics.Positions(a.readers)
+	topics.Guess(make([]flat.Ref, 0, groupSize), a.records)
+	a.readers, a.records = a.readers[:0], a.records[:0]
+}
+
+// prospect returns what a review of fleet commands asks.
+func (b *Broker) prospect() fates.Prospect {
+	a, topics := &b.ahead, b.topicLog.Prefetcher()
+	return fates.Prospect{Comes: b.topicLog.ExpectsConfirmation, Prefetch: func() { a.prefetchReaders(topics) }, Expect: func(gateway, topic []byte, commit wire.Commit) {
+		if a.readers = append(a.readers, topiclog.Hash(gateway)); commit <= topics.LostThrough() {
+			a.expectTopic(topic)
+		}
+	}}
 }
 
 // prefetchRecipients asks for the topics of a fleet command's first groupSize names, and returns the other names.

@@ -20,8 +20,9 @@ type summary struct {
 	tag                uint64
 	size               uint32 // see writers.sample
 	offset, firstTopic uint32 // see apply.Step
+	firstKey           uint32 // see run.keys
 	author             wire.ShareMark
-	plain              bool // otherwise only those two and Place are set
+	plain              bool // otherwise only those three and Place are set
 }
 
 // fill describes a step whose key is filled in.

@@ -12,7 +12,7 @@ func TestACommandThatWasLeftOutIsDeliveredOnlyInFormat5(t *testing.T) {
 		h := new(history)
 		at, _ := h.send("c", 0, 1, 0, "a")
 		h.hand(at, "a")
-		h.Confirm(format, []byte("a"), 0, at, wire.Unhanded{{Through: at}}, func([]byte, wire.Commit) Passage { return Read })
+		h.Confirm(format, gateway("a"), 0, at, wire.Unhanded{{Through: at}}, func([]byte, wire.Commit) Passage { return Read })
 		return h.list("c")
 	}
 	if got := fate(wire.Format6); got != "a=may_have_had" {

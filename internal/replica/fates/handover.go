@@ -1,10 +1,6 @@
 package fates
 
 import (
-	"encoding/binary"
-	"iter"
-
-	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -42,7 +38,7 @@ func (t *Table) decide(p *part, i int, r wire.Handing) (_ wire.Permit, next stag
 	}
 	c, next := p.command, p.stages[i]
 	switch {
-	case readerOf(p.name(i)) != r.Reader:
+	case p.reader(i) != r.Reader:
 		return wire.PermitWithdrawn, next
 	case r.Unsure && next != delivered && c.live(t.now):
 		return wire.PermitGranted, unknowable
@@ -97,20 +93,25 @@ const (
 	MayBeLost // the record may have been taken away before the reader came to it
 )
 
+// A Gateway is a name, with its wire.ReaderOf.
+type Gateway struct {
+	Name   []byte
+	Reader uint64
+}
+
 // Confirm notes that a gateway's position has risen from one commit number to another, and returns how many commands it has settled.
 //
 // It does not matter how late that is. An edge tells the log before it gives a notice in place of a permitted payload,
 // and a client that does so names the command in unhanded. Format 5 heeds that only for a command with an expiry.
-func (t *Table) Confirm(format wire.Format, gateway []byte, from, to wire.Commit, unhanded wire.Unhanded, judge func(topic []byte, commit wire.Commit) Passage) (settled int) {
-	var topic []byte
-	t.awaited.removeWhere(readerOf(gateway), func(commit wire.Commit) (remove, more bool) {
+func (t *Table) Confirm(format wire.Format, gateway Gateway, from, to wire.Commit, unhanded wire.Unhanded, judge func(topic []byte, commit wire.Commit) Passage) (settled int) {
+	t.awaited.removeWhere(gateway.Reader, func(commit wire.Commit) (remove, more bool) {
 		if commit <= from || commit > to {
 			return false, true
 		}
 		p, i := t.find(commit)
 		c := p.command
-		topic = c.appendTopic(topic[:0], gateway)
-		switch passage := judge(topic, commit); {
+		t.scratch.topic = c.appendTopic(t.scratch.topic[:0], gateway.Name)
+		switch passage := judge(t.scratch.topic, commit); {
 		case passage == NotCovered:
 			return false, true
 		case passage == MayBeLost || !t.awaited.listed.provesArrival(commit, to) || (format.Has(rule.FleetSkips) || c.expiry != 0) && unhanded.Has(commit):
@@ -131,7 +132,7 @@ func (t *Table) Doubts() (doubts []wire.Handing) {
 	for _, p := range t.parts {
 		for i, s := range p.stages {
 			if s == handed {
-				doubts = append(doubts, wire.Handing{Commit: p.commit + wire.Commit(i), Reader: readerOf(p.name(i)), Unsure: true})
+				doubts = append(doubts, wire.Handing{Commit: p.commit + wire.Commit(i), Reader: p.reader(i), Unsure: true})
 			}
 		}
 	}
@@ -139,90 +140,4 @@ func (t *Table) Doubts() (doubts []wire.Handing) {
 }
 
 // Awaits reports whether Confirm could do anything.
-func (t *Table) Awaits() bool { return t.awaited.gateways.Len() > 0 }
-
-// awaited lists, for each gateway, the commit numbers of its records that are in the stage handed.
-// It is made anew from a checkpoint, so the order of a list differs between replicas.
-type awaited struct {
-	gateways flat.LRU[chain]
-	links    flat.Pool[link]
-	listed   listed
-	prefetching
-}
-
-type chain struct{ first, last flat.Ref }
-
-type link struct {
-	commit wire.Commit
-	next   flat.Ref
-}
-
-func keyOf(reader uint64) (key flat.Key) {
-	binary.LittleEndian.PutUint64(key[:], reader)
-	binary.LittleEndian.PutUint64(key[8:], flat.Mix(reader, 1))
-	return key
-}
-
-// of yields one gateway's list.
-func (a *awaited) of(reader uint64) iter.Seq[wire.Commit] {
-	return func(yield func(wire.Commit) bool) {
-		key := keyOf(reader)
-		if gateway := a.gateways.Find(&key); gateway != 0 {
-			for ref := a.gateways.At(gateway).first; ref != 0 && yield(a.links.At(ref).commit); {
-				ref = a.links.At(ref).next
-			}
-		}
-	}
-}
-
-func (a *awaited) add(reader uint64, commit wire.Commit) {
-	key, ref := keyOf(reader), a.links.Alloc()
-	*a.links.Edit(ref) = link{commit: commit}
-	if gateway := a.gateways.Find(&key); gateway != 0 {
-		c := a.gateways.Edit(gateway)
-		a.links.Edit(c.last).next = ref
-		c.last = ref
-		return
-	}
-	_, c := a.gateways.Add(&key)
-	*c = chain{ref, ref}
-}
-
-func (a *awaited) remove(reader uint64, commit wire.Commit) {
-	a.removeWhere(reader, func(other wire.Commit) (remove, more bool) { return other == commit, other != commit })
-}
-
-func (a *awaited) removeWhere(reader uint64, visit func(wire.Commit) (remove, more bool)) {
-	key := keyOf(reader)
-	gateway := a.gateways.Find(&key)
-	if gateway == 0 {
-		return
-	}
-	c, previous := a.gateways.Edit(gateway), flat.Ref(0)
-	for ref, more := c.first, true; ref != 0 && more; {
-		var remove bool
-		l := *a.links.At(ref)
-		if remove, more = visit(l.commit); remove {
-			a.unlink(c, previous, ref)
-		} else {
-			previous = ref
-		}
-		ref = l.next
-	}
-	if c.first == 0 {
-		a.gateways.Remove(gateway)
-	}
-}
-
-func (a *awaited) unlink(c *chain, previous, ref flat.Ref) {
-	if next := a.links.At(ref).next; previous == 0 {
-		c.first = next
-	} else {
-		a.links.Edit(previous).next = next
-	}
-	if c.last == ref {
-		c.last = previous
-	}
-	delete(a.listed, a.links.At(ref).commit)
-	a.links.Free(ref)
-}
+func (t *Table) Awaits() bool { return t.awaited.count > 0 }

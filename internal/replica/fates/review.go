@@ -15,10 +15,16 @@ type review struct {
 	again bool        // something has changed since this pass began
 }
 
-// A Prospect reports whether a gateway can still be expected to read and confirm its record.
-type Prospect func(gateway, topic []byte, commit wire.Commit) bool
+// A Prospect is what a review asks of the rest of the state.
+type Prospect struct {
+	// Comes reports whether a gateway can still be expected to read and confirm its record.
+	Comes func(gateway, topic []byte, commit wire.Commit) bool
+	// Expect, unless it is nil, is told of some of those questions before they come, and then Prefetch is called.
+	Expect   func(gateway, topic []byte, commit wire.Commit)
+	Prefetch func()
+}
 
-// ReviewStep is the most recipients that one call looks at, which takes about 2 ms.
+// ReviewStep is the most recipients that one call looks at, which takes about a millisecond.
 const ReviewStep = 4096
 
 // Reviewing reports whether a pass is under way.
@@ -76,27 +82,43 @@ func (c *summary) unconfirmed(now uint64) uint32 {
 
 // reviewPart looks at up to n unconfirmed recipients from an index on. It returns the index at which it stopped, and how many it looked at.
 func (t *Table) reviewPart(p *part, from, n int, expected Prospect) (end, visited int) {
-	var topic []byte
-	for end = from; end < len(p.stages) && visited < n; end++ {
-		was := p.stages[end]
-		if was > handed {
-			continue
+	var buffer [groupSize]unconfirmed
+	names := p.namesFrom(from)
+	for end = from; end < len(p.stages) && visited < n; {
+		group := buffer[:0]
+		for ; end < len(p.stages) && len(group) < min(groupSize, n-visited); end, names = end+1, names[1+int(names[0]):] {
+			if p.stages[end] <= handed {
+				group = append(group, unconfirmed{end, names[1:][:names[0]]})
+			}
 		}
-		visited++
-		c, name, commit := p.command, p.name(end), p.commit+wire.Commit(end)
-		topic = c.appendTopic(topic[:0], name)
-		switch comes := expected(name, topic, commit); {
-		case comes && was == missed: // as when it has been issued a new certificate
-			t.setStage(p, end, waiting)
-		case !comes && was == waiting:
-			t.setStage(p, end, missed)
-		case !comes && was == handed:
-			t.setStage(p, end, unknowable)
-			t.awaited.remove(readerOf(name), commit)
-		default:
-			continue
+		visited += len(group)
+		t.prefetchReview(p, group, expected)
+		for _, r := range group {
+			t.reviewOne(p, r, expected)
 		}
-		c.changed = t.now
 	}
 	return end, visited
+}
+
+// An unconfirmed is a recipient, by its place in its part.
+type unconfirmed struct {
+	index int
+	name  []byte
+}
+
+func (t *Table) reviewOne(p *part, r unconfirmed, expected Prospect) {
+	c, was, commit := p.command, p.stages[r.index], p.commit+wire.Commit(r.index)
+	t.scratch.topic = c.appendTopic(t.scratch.topic[:0], r.name)
+	switch comes := expected.Comes(r.name, t.scratch.topic, commit); {
+	case comes && was == missed: // as when it has been issued a new certificate
+		t.setStage(p, r.index, waiting)
+	case !comes && was == waiting:
+		t.setStage(p, r.index, missed)
+	case !comes && was == handed:
+		t.setStage(p, r.index, unknowable)
+		t.awaited.remove(readerOf(r.name), commit)
+	default:
+		return
+	}
+	c.changed = t.now
 }

@@ -124,7 +124,8 @@ func (t *Table) dropPart(c *command) int64 {
 		}
 	}
 	first, _ := slices.BinarySearch(c.firsts, p.first)
-	c.parts, c.firsts, t.parts = without(c.parts, 0), without(c.firsts, first), without(t.parts, slices.Index(t.parts, p))
+	at := slices.Index(t.parts, p)
+	c.parts, c.firsts, t.parts, t.starts = without(c.parts, 0), without(c.firsts, first), without(t.parts, at), without(t.starts, at)
 	size := sizeOf(p.names, len(p.stages))
 	c.dropped, c.bytes, t.bytes = c.dropped+1, c.bytes-size, t.bytes-size
 	return size

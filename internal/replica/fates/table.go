@@ -10,8 +10,8 @@ package fates
 
 import (
 	"math"
+	"math/bits"
 	"slices"
-	"sort"
 
 	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -23,14 +23,17 @@ type Table struct {
 	nowAt    wire.Commit // at which it was told that
 	soonest  uint64      // no further command expires before then
 	byID     map[string][]*command
-	commands []*command // oldest first
-	parts    []*part    // by commit number
-	bytes    int64      // the sum of the parts' sizes
+	commands []*command    // oldest first
+	parts    []*part       // by commit number
+	starts   []wire.Commit // of those parts, for a search that stays within a few cache lines
+	hashed   hashed
+	bytes    int64 // the sum of the parts' sizes
 	awaited  awaited
 	review   review
 	early    earlyCancellations
 	// epoch counts snapshots. A part's stages are shared with one unless the part is of this epoch.
-	epoch uint64
+	epoch   uint64
+	scratch scratch
 }
 
 // A stage is how far one recipient has come. Its fate depends also on how its command stands.
@@ -76,6 +79,7 @@ type part struct {
 	first   uint32      // that one's index in the command's list
 	names   wire.Names  // never changed
 	marks   []uint32    // where every markStep-th name begins
+	readers []uint64    // the wire.ReaderOf each name, or nil: see hashed
 	stages  []stage
 	epoch   uint64
 }
@@ -83,11 +87,16 @@ type part struct {
 const markStep = 32
 
 func (p *part) name(i int) []byte {
+	rest := p.namesFrom(i)
+	return rest[1:][:rest[0]]
+}
+
+func (p *part) namesFrom(i int) wire.Names {
 	rest := p.names[p.marks[i/markStep]:]
 	for range i % markStep {
 		rest = rest[1+int(rest[0]):]
 	}
-	return rest[1 : 1+int(rest[0])]
+	return rest
 }
 
 // sizeOf returns what a part counts against the limits.
@@ -148,6 +157,9 @@ func (c *summary) allows(sender []byte, rights wire.Prefixes) bool {
 
 // Advance tells the table the time at a commit number. It never goes back.
 func (t *Table) Advance(now uint64, at wire.Commit) {
+	if now > t.now {
+		t.hashed.forget(now)
+	}
 	if t.now, t.nowAt = max(t.now, now), at; t.now < t.soonest {
 		return
 	}
@@ -172,6 +184,7 @@ type Call struct {
 	Sender []byte
 	At     wire.Commit
 	Format wire.Format
+	Keys   []wire.Key // of a part's names, if the caller has them; they only save time
 }
 
 // Send adds a part to its command, unless it is there already. It calls store to make the part's
@@ -216,6 +229,7 @@ func (t *Table) Send(call Call, keepBytes int64, store func() (refusal string)) 
 		})
 	}
 	t.addPart(&part{command: c, commit: call.At, first: p.First, names: slices.Clone(p.Names), stages: make([]stage, p.Count)})
+	t.hashed.add(t.parts[len(t.parts)-1], call.Keys, t.now)
 	c.counts[waiting], c.changed = c.counts[waiting]+uint32(p.Count), t.now
 	return wire.OK, ""
 }
@@ -244,6 +258,7 @@ func (t *Table) add(s summary) *command {
 
 func (t *Table) addPart(p *part) {
 	c, offset := p.command, 0
+	p.marks, t.starts = make([]uint32, 0, len(p.stages)/markStep+1), append(t.starts, p.commit)
 	for i, name := range p.names.All() {
 		if i%markStep == 0 {
 			p.marks = append(p.marks, uint32(offset))
@@ -357,11 +372,19 @@ func (c *command) page(fates wire.Fates, from int, now uint64) (page []byte, nex
 
 // find returns the recipient whose record has a commit number, or nil.
 func (t *Table) find(commit wire.Commit) (*part, int) {
-	after := sort.Search(len(t.parts), func(i int) bool { return t.parts[i].commit > commit })
-	if after == 0 || commit-t.parts[after-1].commit >= wire.Commit(len(t.parts[after-1].stages)) {
+	if len(t.parts) == 0 {
 		return nil, 0
 	}
-	return t.parts[after-1], int(commit - t.parts[after-1].commit)
+	// Permits come in no order, so a search that branched would guess wrongly at every other step.
+	at := 0
+	for n := len(t.starts); n > 1; n -= n / 2 {
+		_, below := bits.Sub64(uint64(commit), uint64(t.starts[at+n/2]), 0)
+		at += n / 2 & int(below-1)
+	}
+	if p := t.parts[at]; commit-p.commit < wire.Commit(len(p.stages)) {
+		return p, int(commit - p.commit)
+	}
+	return nil, 0
 }
 
 func (t *Table) setStage(p *part, i int, s stage) {

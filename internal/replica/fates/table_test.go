@@ -46,7 +46,7 @@ func (h *history) hand(commit wire.Commit, name string) wire.Permit {
 }
 
 func (h *history) confirm(name string, passage Passage) {
-	h.Confirm(wire.Format6, []byte(name), 0, h.last, wire.Unhanded{}, func([]byte, wire.Commit) Passage { return passage })
+	h.Confirm(wire.Format6, gateway(name), 0, h.last, wire.Unhanded{}, func([]byte, wire.Commit) Passage { return passage })
 }
 
 func (h *history) list(id string) string {
@@ -129,9 +129,9 @@ func TestTheFateOfOneRecipient(t *testing.T) {
 				case "confirm", "confirm-another-prefix", "confirm-after-discard":
 					h.confirm("a", map[string]Passage{"confirm": Read, "confirm-another-prefix": NotCovered, "confirm-after-discard": MayBeLost}[step])
 				case "confirm-unhanded":
-					h.Confirm(wire.Format5, []byte("a"), 0, at, wire.Unhanded{{Through: at}}, func([]byte, wire.Commit) Passage { return Read })
+					h.Confirm(wire.Format5, gateway("a"), 0, at, wire.Unhanded{{Through: at}}, func([]byte, wire.Commit) Passage { return Read })
 				case "revoke", "reissue":
-					h.ReviewCommand([]byte("c"), func(_, _ []byte, _ wire.Commit) bool { return step == "reissue" })
+					h.ReviewCommand([]byte("c"), Prospect{Comes: func(_, _ []byte, _ wire.Commit) bool { return step == "reissue" }})
 				case "get-if-it-fits":
 					h.HandOver(wire.Handing{Commit: at, Reader: readerOf([]byte("a")), Unsure: true})
 				case "cancel":
@@ -170,10 +170,10 @@ func TestALargeCommandIsReviewedInStepsThatOutlastRestarts(t *testing.T) {
 	}
 	looks := 0
 	isEven := func(name, _ []byte, _ wire.Commit) bool { looks++; return name[len(name)-1]%2 == 0 }
-	h.ReviewCommand([]byte("c"), isEven)
+	h.ReviewCommand([]byte("c"), Prospect{Comes: isEven})
 	for steps := 1; h.Reviewing(); steps++ {
 		var err error
-		h.ContinueReview(step, isEven)
+		h.ContinueReview(step, Prospect{Comes: isEven})
 		if h.Table, err = decode(encode(h.Snapshot(wire.Format6))); err != nil || looks > steps*step {
 			t.Fatalf("%d steps have looked at %d recipients: %v", steps, looks, err)
 		}
@@ -266,3 +266,5 @@ func BenchmarkRecipient(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(names)), "ns/recipient")
 }
+
+func gateway(name string) Gateway { return Gateway{[]byte(name), readerOf([]byte(name))} }

@@ -5,17 +5,22 @@ import "corvale.example/harrowgate/internal/proto/wire"
 // MayBeGone reports whether a gateway that comes to a record now may not be given it.
 func (st *State) MayBeGone(topic []byte, commit wire.Commit) bool {
 	l := st.lineage.Summary()
-	return !st.Retains(topic, commit) || commit <= max(st.cutOf(topic, commit), st.discards.Of(topic), l.Cancelled) || l.Uncertain.Have(commit) || st.discards.Holes.Have(commit)
+	return commit <= st.topics.lostThrough && !st.Retains(topic, commit) || commit <= max(st.cutOf(topic, commit), st.discards.Of(topic), l.Cancelled) || l.Uncertain.Have(commit) || st.discards.Holes.Have(commit)
 }
 
-// ExpectsConfirmation is a fates.Prospect.
-func (st *State) ExpectsConfirmation(gateway, topic []byte, commit wire.Commit) bool {
-	name := string(gateway)
-	newest := Follower{Name: name}
-	if ref := st.follows.find(name); ref != 0 {
-		newest.Issued = st.follows.pool.At(ref).issued
+// isRevoked reports whether a gateway's newest certificate is. If the oldest that there can be is not, that needs no search.
+func (st *State) isRevoked(gateway string) bool {
+	if !st.host.EndsHold(gateway, 0) {
+		return false
 	}
-	if st.host.EndsHold(newest.Name, newest.Issued) || st.MayBeGone(topic, commit) {
+	ref := st.follows.find(gateway)
+	return ref == 0 || st.host.EndsHold(gateway, st.follows.pool.At(ref).issued)
+}
+
+// ExpectsConfirmation is fates.Prospect.Comes.
+func (st *State) ExpectsConfirmation(gateway, topic []byte, commit wire.Commit) bool {
+	name := asString(gateway)
+	if st.isRevoked(name) || st.MayBeGone(topic, commit) {
 		return false
 	}
 	passed := false

@@ -283,7 +283,8 @@ func uncount[K comparable](counts map[K]int, key K) {
 func (c *consumers) advance(ref flat.Ref, position wire.Commit, now time.Duration) {
 	p := c.pool.Edit(ref)
 	p.position, p.updated = max(p.position, position), now
-	if order := c.heapOf(c.at(ref).scope()); p.standing() != retired && len(order) > 1 {
+	_, filter := splitLabel(c.texts.of(p.label))
+	if order := c.heapOf(Scope{c.prefixOf(ref), filter}); p.standing() != retired && len(order) > 1 {
 		heap.Fix(&slowestFirst{c, order}, int(*c.place.At(ref)))
 	}
 }

@@ -112,7 +112,8 @@ func (st *State) visitToDelete(d *deletion, ref flat.Ref) bool {
 	} else if st.entry.Format.Has(rule.DatedLosses) {
 		e.loss = markLoss(e.loss.moment(t.last), true)
 	}
-	st.topics.pool.Edit(ref).first, d.released, d.loss = t.last+1, max(d.released, t.last), max(d.loss, e.loss)
+	st.topics.releaseBelow(ref, t.last+1)
+	d.released, d.loss = max(d.released, t.last), max(d.loss, e.loss)
 	if d.loss != 0 {
 		d.loss = max(d.loss, markLoss(d.released, true)) // a topic that was found before format 5 has no mark
 	}

@@ -102,9 +102,23 @@ func holdHash(gateway string) uint64 { return flat.Hash(new(wire.KeyOf(gateway))
 // find returns a gateway's hold, or 0.
 func (s *holdStore) find(gateway string) flat.Ref {
 	if s.len() > 0 && (s.found == 0 || s.text(s.found).name() != gateway) {
-		s.found = s.index.Find(holdHash(gateway), func(ref flat.Ref) bool { return s.text(ref).name() == gateway })
+		s.found = s.findKeyed(gateway, new(wire.KeyOf(gateway)))
 	}
 	return s.found
+}
+
+func (s *holdStore) findKeyed(gateway string, key *wire.Key) flat.Ref {
+	return s.index.Find(flat.Hash(key), func(ref flat.Ref) bool { return s.text(ref).name() == gateway })
+}
+
+// covers reports whether a hold is on a topic. The ref may be 0.
+func (s *holdStore) covers(ref flat.Ref, topic []byte) bool {
+	for prefix := range s.prefixes(ref) {
+		if hasPrefix(topic, prefix) {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *holdStore) findKey(key wire.Key) flat.Ref {

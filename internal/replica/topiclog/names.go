@@ -34,6 +34,9 @@ func (n *names) of(ref nameRef) []byte {
 // asString spares the copy of a text that never changes, such as one of names.
 func asString(text []byte) string { return unsafe.String(unsafe.SliceData(text), len(text)) }
 
+// asBytes is the reverse, for a text that nobody will change.
+func asBytes(text string) []byte { return unsafe.Slice(unsafe.StringData(text), len(text)) }
+
 func (n *names) add(name []byte) nameRef {
 	if len(n.chunks) == 0 || n.end+len(name) >= nameChunk {
 		size := max(nameChunk, len(name))

@@ -25,7 +25,13 @@ const (
 // RunPosition runs a command of wire.KindPosition, and appends its answer unless out is nil.
 func (st *State) RunPosition(out *[]byte) {
 	var p wire.Position
-	if st.DecodePosition(&p) != nil || p.Made != 0 && !st.entry.Format.Has(rule.LateCommandChecks) || st.entry.Format < p.Format() {
+	var c consumer
+	named, err := st.decodePosition(&p, &c)
+	if named != 0 && p.Commit < st.entry.At && st.isPlainRise(&c, &p) {
+		st.risePlainly(named, &c, &p, out)
+		return
+	}
+	if err != nil || p.Made != 0 && !st.entry.Format.Has(rule.LateCommandChecks) || st.entry.Format < p.Format() {
 		st.entry.SkipMalformed(out)
 		return
 	}
@@ -56,7 +62,7 @@ func (st *State) RunPosition(out *[]byte) {
 // describe completes the answer to an operation that has succeeded at a commit number.
 func (st *State) describe(c *consumer, a *wire.Positioned, p *wire.Position, at wire.Commit) {
 	if p.Made != 0 {
-		a.Made, a.Everywhere, a.Untold = max(c.created, wire.MadeInFormat1), c.everywhere, c.untold
+		a.Made, a.Everywhere, a.Untold = c.made(), c.everywhere, c.untold
 		a.View, a.Accepted, a.Answered = st.lineage.Views().At(c.position).ID, c.accepted, st.lineage.Views().Place(at)
 	}
 }

@@ -59,6 +59,26 @@ func (c *consumers) fetch(index *flat.Index, hashes []uint64) {
 	}
 }
 
+// fetch asks for what finding the holds with these keys will read.
+func (s *holdStore) fetch(keys []wire.Key) {
+	var buffer [updateBatch]uint64
+	var found [updateBatch]flat.Ref
+	hashes, refs := buffer[:0], found[:0]
+	for i := range keys {
+		hashes = append(hashes, flat.Hash(&keys[i]))
+	}
+	s.index.Fetch(hashes)
+	for _, hash := range hashes {
+		if ref := s.index.Guess(hash); ref != 0 {
+			refs = append(refs, ref)
+			flat.Fetch(s.pool.At(ref))
+		}
+	}
+	for _, ref := range refs {
+		flat.FetchBytes(s.texts.of(s.pool.At(ref).text))
+	}
+}
+
 // fetchReaders asks for the memory in which readThrough begins to look for the readers of some topics.
 func (st *State) fetchReaders(topics []flat.Ref) {
 	const fitsCache = 1 << 14
@@ -133,6 +153,9 @@ func (p Prefetcher) SavedTopics(refs []flat.Ref) { p.topics.pool.FetchSaved(refs
 
 // Maker asks for the count of the topics that a credential has made.
 func (p Prefetcher) Maker(credential *wire.Key) { p.topics.made.Fetch(makerOf(credential)) }
+
+// LostThrough returns the commit number above which State.MayBeGone looks up no topic.
+func (p Prefetcher) LostThrough() wire.Commit { return p.topics.lostThrough }
 
 // Positions asks for those of the gateways with these hashes.
 func (p Prefetcher) Positions(hashes []uint64) { p.consumers.fetch(&p.consumers.byGateway, hashes) }

@@ -22,9 +22,19 @@ func (r Register) Note(from uint64, to RegisterMark) {
 	}
 }
 
-// Follows reports whether a gateway has a hold on a topic.
-func (r Register) Follows(gateway string, topic []byte) bool {
-	return r.follows.followed(gateway, asString(topic)) != nil
+// Unknown returns the recipients of a part that have no hold on their topics. It is given the keys of all the names.
+func (r Register) Unknown(p *wire.FleetPart, keys []wire.Key) *wire.UnknownRecipients {
+	var unknown wire.UnknownRecipients
+	var space [wire.MaxTopic]byte
+	for i, name := range p.Names.All() {
+		if i%updateBatch == 0 {
+			r.follows.fetch(keys[i:min(i+updateBatch, len(keys))])
+		}
+		if !r.follows.covers(r.follows.findKeyed(asString(name), &keys[i]), p.Topic.AppendTopic(space[:0], name)) {
+			unknown.Add(1, string(name))
+		}
+	}
+	return &unknown
 }
 
 // NameOf returns the name of the gateway with a key, if State.Follow has been told of it.

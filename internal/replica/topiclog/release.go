@@ -160,7 +160,8 @@ func (st *State) releaseTopic(ref flat.Ref, now wire.Commit) (unread wire.Commit
 				e.released, e.loss = released, st.markRelease(st.topics.name(ref), e, released, released == exact, now)
 			}
 			e.began = min(e.began, t.first)
-			t.first, st.topics.pool.Edit(ref).first = gap.to, gap.to
+			t.first = gap.to
+			st.topics.releaseBelow(ref, gap.to)
 		}
 		e.oldest, e.newest = t.first, t.last
 		if t.empty() {

@@ -37,6 +37,9 @@ type topics struct {
 	slots int      // the highest number so far
 	free  flat.Ref // the last to be deleted; its records is the number of the one before
 
+	// lostThrough is a commit number above which every record is retained. It is not replicated, and only spares lookups.
+	lostThrough wire.Commit
+
 	novel int64 // what the names that this process has added take in a checkpoint
 
 	made    flat.Counts // how many each maker has
@@ -104,9 +107,15 @@ func (t *topics) remove(ref flat.Ref) {
 	t.names.remove(v.name)
 	*t.pool.Edit(ref), t.free = topic{records: uint64(t.free)}, ref
 	t.count--
+	t.lostThrough = max(t.lostThrough, v.last)
 	if v.maker != 0 && t.made.Add(v.maker, -1) >= FirstTopics {
 		t.further--
 	}
+}
+
+// releaseBelow gives up a topic's records below a commit number.
+func (t *topics) releaseBelow(ref flat.Ref, first wire.Commit) {
+	t.pool.Edit(ref).first, t.lostThrough = first, max(t.lostThrough, first-1)
 }
 
 // TopicFor returns the topic of the running command's write, or 0 if it is new
@@ -201,7 +210,7 @@ func (t *topics) decode(d *flat.Decoder, format wire.Format, numbers checkpoint.
 			v.name = t.names.add(name)
 			t.count++
 		}
-		*t.pool.Edit(t.addSlot()) = v
+		*t.pool.Edit(t.addSlot()), t.lostThrough = v, max(t.lostThrough, v.last)
 	}
 	together(t.count, t.countMakers, func() {
 		t.index.Build(t.count, t.pool.Last(),

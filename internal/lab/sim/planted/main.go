@@ -34,7 +34,7 @@ var (
 // allBugs returns every bug.
 func allBugs() []bug {
 	return slices.Concat(bugs, mqttBugs, groupBugs, crewBugs, moveBugs, forkBugs, withUnitBugs(splitBugs, splitUnitBugs), historyBugs, readerBugs, expiryBugs,
-		orderBugs, kafkaBugs, questionBugs, withUnitBugs(regroupBugs, regroupUnitBugs),
+		withUnitBugs(orderBugs, shortWayBugs), kafkaBugs, questionBugs, withUnitBugs(regroupBugs, regroupUnitBugs),
 		withUnitBugs(nil, unitBugs), withUnitBugs(sleepBugs, sleepUnitBugs), withUnitBugs(pathBugs, pathUnitBugs), postponeBugs, quietBugs, withUnitBugs(siteBugs, siteUnitBugs), growthBugs, spaceBugs, unreadableBugs, withUnitBugs(fenceBugs, forgettingBugs), withUnitBugs(voucherBugs, voucherUnitBugs), tableBugs, receiptBugs,
 		archiveBugs, healingBugs, withUnitBugs(nil, overloadBugs))
 }

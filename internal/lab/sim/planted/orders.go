@@ -17,9 +17,25 @@ var orderBugs = []bug{
 	{"orders: an unconfirmed command is called cancelled", fatesTable, "case s == handed || c.salvaged:", "case c.salvaged:"},
 	{"orders: a client hides that a payload ran out in it", "internal/gateway/consumer/expiry.go", "With(command-1, command)", "With(command, command)"},
 	{"orders: a cancelled command is permitted", fatesHandOver, "case c.live(t.now):", "case !c.expired(t.now):"},
-	{"orders: any gateway is permitted", fatesHandOver, "case readerOf(p.name(i)) != r.Reader:", "case r.Reader == 0:"},
+	{"orders: any gateway is permitted", fatesHandOver, "case p.reader(i) != r.Reader:", "case r.Reader == 0:"},
 	{"orders: passing a notice counts as delivery", fatesHandOver, "		next = unknowable\n", ""},
 	{"orders: an edge hides that a payload ran out in it", edgePermits, "if own.outlivesPermit(clock) {", "if false {"},
 	{"orders: a restart forgets who has yet to confirm", "internal/replica/fates/snapshot.go", "if p.stages[i] == handed {", "if false {"},
 	{"orders: the index lacks recipients", "internal/replica/logindex/builder.go", "previous = b.text[len(b.text)-len(topic):]", "previous = topic"},
+}
+
+const briefAdvances = "internal/replica/topiclog/brief.go"
+
+var shortWaysTest = unitTest("replica/broker", "TestTheShortWaysOfABroadcast")
+
+// shortWayBugs take a way that only saves time where it gives another result.
+var shortWayBugs = map[bug][]string{
+	{"short ways: a denied advance passes", briefAdvances, " && cmd.Denied == 0", ""}:                                                       shortWaysTest,
+	{"short ways: an advance for an earlier position passes", briefAdvances, " && c.created <= cmd.Heard", ""}:                              shortWaysTest,
+	{"short ways: an ended subscription stays so", briefAdvances, "c.standing == active && ", ""}:                                           shortWaysTest,
+	{"short ways: a notice stays owed", briefAdvances, " && !c.untold", ""}:                                                                 shortWaysTest,
+	{"short ways: an acceptance stays", briefAdvances, " && c.acceptance == acceptance{}", ""}:                                              shortWaysTest,
+	{"short ways: another history's number passes", briefAdvances, "!st.lineage.Skips().Holds(p.Commit) && ", ""}:                           shortWaysTest,
+	{"short ways: a repeated advance is logged", briefAdvances, "return ref != 0 && p.Commit > c.position", "return ref != 0"}:              shortWaysTest,
+	{"short ways: a released record counts as retained", "internal/replica/topiclog/topics.go", "max(t.lostThrough, first-1)", "first - 1"}: shortWaysTest,
 }

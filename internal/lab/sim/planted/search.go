@@ -55,7 +55,7 @@ func simulateSeeds(first, count int) attempt {
 
 // attemptsFor returns the tests that may catch a bug, the cheapest and likeliest first.
 func attemptsFor(b bug, earlier catch) []attempt {
-	if test := slices.Concat(voucherUnitBugs[b], splitUnitBugs[b], regroupUnitBugs[b], pathUnitBugs[b], siteUnitBugs[b], forgettingBugs[b], sleepUnitBugs[b], overloadBugs[b], unitBugs[b]); test != nil {
+	if test := slices.Concat(shortWayBugs[b], voucherUnitBugs[b], splitUnitBugs[b], regroupUnitBugs[b], pathUnitBugs[b], siteUnitBugs[b], forgettingBugs[b], sleepUnitBugs[b], overloadBugs[b], unitBugs[b]); test != nil {
 		return []attempt{unitAttempt(test[0], test[2], testFailure)}
 	}
 	if slices.Contains(tableBugs, b) {
