@@ -22,6 +22,10 @@ const logPerCheckpoint = 8
 // its size, provided that the replica has since rested for restFactor times as long as it took to write that one.
 const replayBytes, restFactor = 1 << 30, 2
 
+// A fleet command's recipient, or its confirmation, takes a few bytes of log, and about as long to apply as numberBytes of writes.
+// So a long stretch of log counts as at least that much for each commit number.
+const numberBytes = 128
+
 // Applying is slower while a checkpoint is written. So one of costlyBytes or more is followed by
 // at least replayBytes, unless the replica has since rested for easeFactor times as long as it took.
 const costlyBytes, easeFactor = 16 << 20, 32
@@ -68,6 +72,11 @@ func (s *saver) spacing(now time.Duration) int64 {
 		limit = max(limit, replayBytes)
 	}
 	return limit
+}
+
+// isDue reports whether so much log follows the last snapshot, or would take as long to replay.
+func (s *saver) isDue(limit int64) bool {
+	return s.owed >= limit || s.numbers*numberBytes >= max(limit, replayBytes)
 }
 
 // measured notes the size of a snapshot as it is written.
@@ -182,7 +191,7 @@ func (r *Replica) saveCheckpoint() {
 		if s.urgent {
 			s.previous, s.urgent = s.current, false
 		}
-	case s.urgent || s.wanted || r.spoiltFrom(s.previous) || s.owed >= limit && !r.postponeCheckpoint() && r.now >= s.olderLent:
+	case s.urgent || s.wanted || r.spoiltFrom(s.previous) || s.isDue(limit) && !r.postponeCheckpoint() && r.now >= s.olderLent:
 		s.busy, s.at, s.floor = true, a.last, a.floor
 		s.countAnew()
 		var state io.WriterTo

@@ -20,3 +20,21 @@ func TestCheckpointsAreSpacedByTheirSizeAndTime(t *testing.T) {
 		}
 	}
 }
+
+func TestACheckpointFollowsManyRecipientsThoughTheyTakeLittleLog(t *testing.T) {
+	const million = 1_000_000
+	for _, c := range []struct {
+		what           string
+		bytes, numbers int64
+		due            bool
+	}{
+		{"three million recipients", 240 * million, 6 * million, false},
+		{"five million recipients", 400 * million, 10 * million, true},
+		{"three million one-off writes", 840 * million, 6 * million, false},
+		{"four million one-off writes", 1120 * million, 8 * million, true},
+	} {
+		if s := (saver{owed: c.bytes, numbers: c.numbers}); s.isDue(replayBytes) != c.due {
+			t.Errorf("after %s, whether one is due is not %v", c.what, c.due)
+		}
+	}
+}
