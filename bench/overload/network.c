@@ -27,7 +27,7 @@ enum excess { OVERFLOWS_THE_DRIVER, LOST_AFTER_SENDING, LOST_BEFORE_ARRIVAL };
 struct host {
 	volatile uint64_t rate;   // packets a second, or 0 for any number
 	volatile uint64_t excess; // what becomes of the others
-	volatile uint64_t loss;   // millionths of its packets to other sites, whatever the load
+	volatile uint64_t loss;   // millionths, whatever the load: of a server's packets to other sites, or of another host's both ways
 };
 
 struct packet {
@@ -74,8 +74,8 @@ static void route(int from, unsigned char *data, int size, double t) {
 	int to = 0;
 	while (to < total && memcmp(&addresses[to], data + 16, 4)) to++;
 	if (to == total) return;
+	if (site(to) != site(from) && (uint64_t)random() % 1000000 < hosts[site(to) > CLUSTER_SITES ? to : from].loss) return;
 	if (site(from) > CLUSTER_SITES || site(to) > CLUSTER_SITES || site(to) == site(from)) return deliver(to, data, size);
-	if ((uint64_t)random() % 1000000 < hosts[from].loss) return;
 	struct packet *p = malloc(sizeof *p + size);
 	if (!p) abort();
 	*p = (struct packet){NULL, t + 0.005, to, size};

@@ -59,6 +59,7 @@ def parse_options() -> argparse.Namespace:
     p.add_argument("--freeze", type=int, help="the second at which the primary of a single group is frozen for 1 s")
     p.add_argument("--stall", type=int, default=0, help="ms of each second in which the network stands still")
     p.add_argument("--loss", type=float, default=0, help="the share of packets that is lost between sites")
+    p.add_argument("--fleet-loss", type=float, default=0, help="the share that is lost on the gateways' paths, each way")
     p.add_argument("--shards", type=int, default=5, help="processes that play the gateways")
     p.add_argument("--drain", type=int, default=15, help="seconds for the last writes")
     p.add_argument("--keep", type=Path, help="a folder for the logs and the report")
@@ -130,6 +131,8 @@ class Rig:
     def limit_interfaces(self) -> None:
         o = self.o
         with (self.work / "settings").open("r+b") as file, mmap.mmap(file.fileno(), 0) as settings:
+            for i in range(o.shards):
+                HOST_SETTINGS.pack_into(settings, (len(self.servers) + 1 + i) * HOST_SETTINGS.size, 0, 0, round(o.fleet_loss * 1e6))
             for i, host in enumerate(self.servers):
                 rate = o.packets if o.limit in EXCESS else 0
                 HOST_SETTINGS.pack_into(settings, i * HOST_SETTINGS.size, rate, EXCESS.get(o.limit, 0), round(o.loss * 1e6))

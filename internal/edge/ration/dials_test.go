@@ -2,15 +2,22 @@ package ration
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
-
-	"corvale.example/harrowgate/internal/lab/knownbug"
 )
+
+const offeredDials = 400.0
 
 // A dialWire has handshakes that repeat a share of their segments, whatever the edge does.
 type dialWire struct {
-	links      map[string]Packets // in each sample
+	links map[string]Packets // in each sample
+	// If segments is not 0, each of two links has so many instead, and loses linkLoss of them at random.
+	segments int
+	linkLoss float64
+	random   *rand.Rand
+
+	unanswered float64
 	now        time.Duration
 	dials      float64
 	handshakes Packets
@@ -20,23 +27,40 @@ type dialWire struct {
 func (*dialWire) Drivers() map[string]Packets  { return nil }
 func (*dialWire) Answers() Packets             { return Packets{} }
 func (*dialWire) Delay() (time.Duration, bool) { return 0, false }
-func (w *dialWire) Links() map[string]Packets  { return w.links }
+
+func (w *dialWire) Links() map[string]Packets {
+	if w.segments == 0 {
+		return w.links
+	}
+	links := map[string]Packets{}
+	for _, host := range []string{"a", "b"} {
+		var lost uint64
+		for range w.segments {
+			if w.random.Float64() < w.linkLoss {
+				lost++
+			}
+		}
+		links[host] = Packets{uint64(w.segments) - lost, lost}
+	}
+	return links
+}
 
 func newDialWire() *dialWire {
-	w := &dialWire{links: map[string]Packets{"a": {Passed: 10}, "b": {Passed: 10}}}
+	w := &dialWire{links: map[string]Packets{"a": {Passed: 10}, "b": {Passed: 10}}, random: rand.New(rand.NewPCG(1, 2))}
 	w.gauges = NewGauges(w, func() Packets { return w.handshakes })
 	w.run(10*time.Second, 0)
 	return w
 }
 
-// run offers 400 dials a second, and returns the limit at its end.
+// run offers offeredDials a second, and returns the limit at its end.
 func (w *dialWire) run(length time.Duration, loss float64) float64 {
 	for end := w.now + length; w.now < end; {
-		rate := 400.0
+		rate := offeredDials
 		if limit := w.gauges.DialLimit(); limit > 0 {
 			rate = min(rate, limit)
 		}
 		w.now, w.dials = w.now+sampleEvery, w.dials+rate*sampleEvery.Seconds()
+		w.unanswered += (offeredDials - rate) * sampleEvery.Seconds()
 		segments := 4 * rate * sampleEvery.Seconds()
 		w.handshakes.Add(Packets{uint64(segments * (1 - loss)), uint64(segments * loss)})
 		w.gauges.Tick(w.now, 0, uint64(w.dials), 0)
@@ -68,16 +92,56 @@ func TestGatewaysOwnLossyPathsLeaveNoDialUnanswered(t *testing.T) {
 	}
 }
 
-// See journal/bugs/lossy-gateways-and-links-thinned-dials.md.
-func TestLossyGatewaysBesideSlightlyLossyLinksLeaveNoDialUnanswered(t *testing.T) {
-	w := newDialWire()
-	w.links = map[string]Packets{"a": {Passed: 49, Lost: 1}, "b": {Passed: 49, Lost: 1}}
-	w.run(time.Minute, 0)
-	var shown error
-	if limit := w.run(time.Minute, 0.3); limit != 0 {
-		shown = fmt.Errorf("the limit is %.0f of 400 dials a second", limit)
+// eachPath runs a case with idle and busy links, and with gateways that lose few packets or many.
+func eachPath(t *testing.T, linkLosses []float64, run func(t *testing.T, w *dialWire, linkLoss, gatewayLoss float64)) {
+	for _, linkLoss := range linkLosses {
+		for _, gatewayLoss := range []float64{0.1, 0.3, 0.5} {
+			for _, segments := range []int{3, 10, 100} {
+				t.Run(fmt.Sprintf("links lose %v of %d, gateways %v", linkLoss, segments, gatewayLoss), func(t *testing.T) {
+					w := newDialWire()
+					w.segments = segments
+					run(t, w, linkLoss, gatewayLoss)
+				})
+			}
+		}
 	}
-	knownbug.Expect(t, shown)
+}
+
+func (w *dialWire) mustAnswerAll(t *testing.T, length time.Duration, loss float64) {
+	t.Helper()
+	w.unanswered = 0
+	if w.run(length, loss); w.unanswered > 0 {
+		t.Errorf("%.0f of %.0f dials were left unanswered", w.unanswered, offeredDials*length.Seconds())
+	}
+}
+
+// Both begin to lose packets at once. See journal/bugs/lossy-gateways-and-links-thinned-dials.md.
+func TestLossyGatewaysBesideSlightlyLossyLinksLeaveNoDialUnanswered(t *testing.T) {
+	eachPath(t, []float64{0.005, 0.01, 0.02}, func(t *testing.T, w *dialWire, linkLoss, gatewayLoss float64) {
+		w.linkLoss = linkLoss
+		w.mustAnswerAll(t, 2*time.Minute, gatewayLoss)
+	})
+}
+
+func TestALossThatOutlastsTheCutsEndsTheLimitOnDials(t *testing.T) {
+	eachPath(t, []float64{0.04, 0.1}, func(t *testing.T, w *dialWire, linkLoss, gatewayLoss float64) {
+		w.linkLoss = linkLoss
+		w.run(25*time.Second, gatewayLoss)
+		w.mustAnswerAll(t, time.Minute, gatewayLoss)
+	})
+}
+
+func TestDialsAreCutIfLossyLinksLoseFarMore(t *testing.T) {
+	eachPath(t, []float64{0, 0.02, 0.05}, func(t *testing.T, w *dialWire, linkLoss, gatewayLoss float64) {
+		w.linkLoss = linkLoss
+		w.run(time.Minute, gatewayLoss)
+		w.linkLoss += 0.25
+		for _, length := range []time.Duration{4 * time.Second, time.Minute} {
+			if limit := w.run(length, gatewayLoss+0.3); limit == 0 || limit > 100 {
+				t.Errorf("after %v the limit is %.0f of 400 dials a second", length, limit)
+			}
+		}
+	})
 }
 
 func TestDialsKeepALongQueueShort(t *testing.T) {

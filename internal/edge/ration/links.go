@@ -29,6 +29,7 @@ func (f fading) share() float64 { return f.lost / (f.lost + f.passed + 1) }
 type links struct {
 	hosts              map[string]host
 	recent, background fading
+	paths              pathLoss
 }
 
 type host struct {
@@ -60,6 +61,7 @@ func (l *links) take(now time.Duration, counts map[string]Packets, calm, stale b
 		}
 		hosts[name] = h
 	}
+	l.paths.take(now, sum)
 	if l.hosts = hosts; stale {
 		l.recent = fading{}
 		return false

@@ -62,8 +62,8 @@ type sample struct {
 
 type signs struct {
 	machine Machine
-	// ofDials says that the packets are those of dials. The links' repeats then count only in a stall, or for knownFor after
-	// handshakes have missed packets too. And under a limit all signs count at any rate, since few dials succeed in a heavy loss.
+	// ofDials says that the packets are those of dials. The links' repeats then count only in a stall, or if they have risen within
+	// knownFor after handshakes have missed packets too. And under a limit all signs count at any rate, since few dials succeed in a heavy loss.
 	ofDials     bool
 	provedUntil time.Duration
 
@@ -130,7 +130,7 @@ func (s *signs) tick(now time.Duration, sent, refusals uint64, usual float64, li
 		m.loss, m.through, s.explainedUntil = dropped, m.rate*(1-dropped), now+explainedFor
 	case s.ofDials && busy && s.handshakesSuffer(now, limited):
 		m.loss, m.through = s.missed.share(), m.rate*(1-s.missed.share())
-	case repeated && (m.stalled || now < s.provedUntil || !s.ofDials):
+	case repeated && (m.stalled || now < s.provedUntil && s.links.paths.risen || !s.ofDials):
 		m.loss, m.lag = s.links.loss(now, limited), repeatLag
 	}
 	if m.loss > 0 {
@@ -147,7 +147,7 @@ func (s *signs) tick(now time.Duration, sent, refusals uint64, usual float64, li
 // In such a loss the links say little: they wait ever longer to repeat a segment, and then end.
 func (s *signs) handshakesSuffer(now time.Duration, limited bool) bool {
 	return s.missed.share() >= handshakeLoss && s.missed.lost >= leastRepeats &&
-		(s.links.suffer(now) || s.links.stalled() || limited && len(s.links.hosts) == 0)
+		(s.links.paths.risen && s.links.suffer(now) || s.links.stalled() || limited && len(s.links.hosts) == 0)
 }
 
 // dropped returns the share of packets that the replies' interface is now seen to have dropped, and whether

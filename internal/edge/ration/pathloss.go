@@ -1,0 +1,51 @@
+package ration
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// A path loses its share of packets whatever the edge does. A full interface loses more with the load, and none once that
+// has been cut far enough. So the least that the links have lately lost is the paths' own, and only a rise above it is a sign.
+const (
+	// That is the least of the last spans, each of spanTime and spanSegments or more. Open connections keep an interface full for seconds after a cut.
+	spans, spanTime, spanSegments = 5, 2 * time.Second, 300
+	// Paths may have turned lossy just now. So they are granted grantedLoss, unless there has been a rise within forgetAfter.
+	// They never have more than mostOwnLoss, or else a long overload could become the measure of the next.
+	grantedLoss, mostOwnLoss = 0.02, 0.08
+	// The repeats of about a second have risen if they pass riseFactor times the paths' own by more than riseDeviations of those.
+	riseFading, riseFactor, riseDeviations = 0.95, 1.5, 3
+)
+
+// A pathLoss tells the links' usual repeats from a rise.
+type pathLoss struct {
+	recent     fading
+	span       Packets
+	spanBegan  time.Duration
+	shares     [spans]float64 // the oldest first
+	risen      bool
+	risenUntil time.Duration // see grantedLoss
+}
+
+// take takes the segments of a sample.
+func (l *pathLoss) take(now time.Duration, segments Packets) {
+	if segments == (Packets{}) {
+		return // links that wait to repeat a segment say nothing new
+	}
+	l.recent.add(segments, riseFading)
+	l.span.Add(segments)
+	if all := l.span.Passed + l.span.Lost; all >= spanSegments && now-l.spanBegan >= spanTime {
+		copy(l.shares[:], l.shares[1:])
+		l.shares[spans-1] = float64(l.span.Lost+1) / float64(all) // a span may have been lucky
+		l.span, l.spanBegan = Packets{}, now
+	}
+	own := min(slices.Min(l.shares[:]), mostOwnLoss)
+	if now >= l.risenUntil {
+		own = max(own, grantedLoss)
+	}
+	expected := own * (l.recent.passed + l.recent.lost)
+	if l.risen = l.recent.lost > riseFactor*expected+riseDeviations*math.Sqrt(expected)+1; l.risen {
+		l.risenUntil = now + forgetAfter
+	}
+}
