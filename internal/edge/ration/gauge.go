@@ -20,8 +20,6 @@ const (
 	// The streams are slow in a heavy loss, so light losses then find how much room they need: up to streamsRoom.
 	// A light loss that outlasts that is not of this edge's making.
 	streamsRoom = 0.4
-	// If only the links show it, the limit ends. The paths then count as lossy until they have had no repeat for lossyFor.
-	lossyFor = time.Minute
 
 	// A driver that drops burstLoss of the packets may only have too short a queue for a burst. A limit of burstRoom times the rate spreads those.
 	burstLoss, burstRoom = 0.01, 1.25
@@ -60,7 +58,6 @@ type Gauge struct {
 	returns       time.Duration // see firstReturn
 	used          time.Duration // for how long the limit has been used since the last cut
 	usedAt        time.Duration
-	lossyUntil    time.Duration // see lossyFor
 	probedAt      time.Duration
 	earlyLosses   int // in a row, that followed a cut at once
 	heavySamples  int // in a row
@@ -106,15 +103,13 @@ func (g *Gauge) Tick(now time.Duration, sent, refusals uint64) (overflowed bool)
 		g.used, g.usedAt = g.used+s.length, now
 		g.signs.beWary(now)
 	}
-	if s.lag > 0 && now < g.lossyUntil {
-		g.lossyUntil = now + lossyFor
+	if g.limit == 0 {
+		g.suspicion = suspicion{}
 	}
-	if g.brake.limit > 0 {
-		g.suspicion = suspicion{} // a lossy path makes no queue
-	}
-	if g.suspicion.take(now, s) {
-		g.signs.links.acceptLoss(g.suspicion.segments)
-		g.limit, g.lossyUntil, g.suspicion = 0, now+lossyFor, suspicion{}
+	verdict := g.suspicion.take(now, s, g.signs.links.background.share())
+	if verdict == endLimit {
+		g.signs.acceptLoss(now, g.suspicion.segments, g.suspicion.answers)
+		g.limit = 0
 		return false
 	}
 	switch used := g.limit > 0 && now-g.usedAt <= s.length+s.lag; {
@@ -129,6 +124,8 @@ func (g *Gauge) Tick(now time.Duration, sent, refusals uint64) (overflowed bool)
 	case g.heavySamples >= lastingSamples:
 		g.loseHeavily(now, s)
 		return true
+	case verdict == lowerLimit:
+		g.cut(now, s, g.limit*afterLight, 1)
 	case s.loss > 0 && used && !g.bearsLight:
 		g.loseLightly(now, s)
 	case s.loss >= burstLoss && s.lag == 0 && s.through < s.rate && g.limit == 0:
@@ -154,7 +151,7 @@ func (g *Gauge) learnUsual(rate float64) {
 // believesRepeats reports whether repeats in a surge are taken for a full interface. Lossy paths between the servers give the
 // same repeats. So once a cut has been made, or has failed to end them, replies must be missing too, or the links must have stalled.
 func (g *Gauge) believesRepeats(now time.Duration, s sample) bool {
-	return s.missed || s.stalled || now >= g.lossyUntil && (g.limit == 0 || g.bearsLight)
+	return s.missed || s.stalled || !g.signs.lossy(now) && (g.limit == 0 || g.bearsLight)
 }
 
 // loseInSurge takes a loss of unknown size. The interface then carries something between the usual rate and the present one.
@@ -195,10 +192,6 @@ func (g *Gauge) loseLightly(now time.Duration, s sample) {
 	default:
 		g.returns /= 2
 	}
-	if g.knee <= g.least && s.lag > 0 && !s.missed && !s.waiting {
-		g.limit, g.lossyUntil = 0, now+lossyFor
-		return
-	}
 	if g.knee <= g.least {
 		g.bearsLight, g.returns, g.used = true, firstReturn+2*s.lag, 0
 		return
@@ -208,8 +201,11 @@ func (g *Gauge) loseLightly(now time.Duration, s sample) {
 
 func (g *Gauge) cut(now time.Duration, s sample, knee, backOff float64) {
 	g.returns = min(max(g.returns, firstReturn+2*s.lag), lastReturn)
-	if g.limit == 0 && s.lag > 0 {
-		g.suspicion = suspicion{until: now + proofTime}
+	if g.limit == 0 {
+		g.suspicion.begin(now, s.lag > 0)
+	}
+	if s.lag > 0 {
+		g.suspicion.cut(now, backOff < afterLight)
 	}
 	g.knee, g.backOff, g.limit = knee, backOff, knee*backOff
 	g.used, g.usedAt = 0, now
@@ -223,6 +219,9 @@ func (g *Gauge) grow(now time.Duration) {
 	x, scale := float64(g.used-g.returns)/float64(min(g.returns, slowestRise)), 1-afterLight
 	if x < 0 {
 		x, scale = float64(g.used-g.returns)/float64(g.returns), 1-g.backOff
+	}
+	if g.suspicion.onTrial() {
+		x = min(x, 0)
 	}
 	if g.limit = g.knee * (1 + scale*x*x*x); g.limit > g.knee*outgrown || now-g.usedAt > forgetAfter {
 		g.limit = 0

@@ -21,6 +21,9 @@ type wire struct {
 	foreign float64
 	cut     int
 	gone    int // further hosts, which are all out of reach
+	// Each link has so many segments in a tick, and gateways repeat that share of the writes whose answers the interface has passed.
+	segments int
+	repeats  float64
 	// others is what another interface has in a tick.
 	others Packets
 	// Its queue takes up to deepest. Round trips take foreignDelay more, whatever the edge sends.
@@ -36,7 +39,7 @@ type wire struct {
 var kinds = []string{"refuses", "drops", "loses"}
 
 func newWire(kind string, capacity, demand float64) *wire {
-	w := &wire{kind: kind, capacity: capacity, demand: demand, random: rand.New(rand.NewPCG(1, 2)), links: map[string]Packets{}}
+	w := &wire{kind: kind, capacity: capacity, demand: demand, segments: 3, random: rand.New(rand.NewPCG(1, 2)), links: map[string]Packets{}}
 	w.gauges = NewGauges(w, w.Answers)
 	w.gauge = w.gauges.Replies
 	w.run(5 * time.Second)
@@ -87,10 +90,11 @@ func (w *wire) run(length time.Duration) (offered, through float64) {
 		if w.missing = append(w.missing, (rate-passed)*tickInterval.Seconds()); len(w.missing) > 20 {
 			again, w.missing = min(w.missing[0], rate*tickInterval.Seconds()), w.missing[1:]
 		}
+		again += (rate*tickInterval.Seconds() - again) * w.repeats
 		w.answers.Add(Packets{uint64(rate*tickInterval.Seconds() - again), uint64(again)})
 		for i, host := range []string{"a", "b"} {
 			p := w.links[host]
-			for range 3 {
+			for range w.segments {
 				if i < w.cut || w.random.Float64() < loss {
 					p.Lost++
 				} else {
@@ -188,6 +192,44 @@ func TestABurstOnPathsThatHaveJustTurnedLossyIsSoonLetThrough(t *testing.T) {
 		first, _ := w.run(3 * time.Second)
 		if offered, _ := w.run(20 * time.Second); first < 0.8*w.demand || offered < 0.999*w.demand {
 			t.Errorf("with a loss of %v, %.0f and then %.0f of %.0f replies left", loss, first, offered, w.demand)
+		}
+	}
+}
+
+// Gateways repeat writes since a link has paused, or since their own paths are lossy. Starved processors delay round trips.
+func TestNothingElseMakesLossyPathsPassForAFullInterface(t *testing.T) {
+	for name, c := range map[string]struct {
+		firstRepeats, repeats float64
+		delay, within         time.Duration
+	}{
+		"nothing else":   {0, 0, 0, 3 * time.Second},
+		"a delay":        {0, 0, 30 * time.Millisecond, 3 * time.Second},
+		"a pause":        {0.07, 0.01, 0, 8 * time.Second},
+		"lossy gateways": {0.2, 0.2, 0, 8 * time.Second},
+	} {
+		for seed := range uint64(20) {
+			w := newWire("loses", 1e6, 50)
+			w.random, w.segments, w.foreign, w.demand = rand.New(rand.NewPCG(seed, 0)), 1, 0.02, 5000
+			w.repeats, w.foreignDelay = c.firstRepeats, c.delay
+			w.run(2 * time.Second)
+			w.repeats = c.repeats
+			w.run(c.within - 2*time.Second)
+			if offered, _ := w.run(20 * time.Second); offered < 0.99*w.demand {
+				t.Errorf("with %s and seed %d, %.0f of %.0f replies left", name, seed, offered, w.demand)
+			}
+		}
+	}
+}
+
+func TestAFullInterfaceIsFoundBesideLossyPathsAndGateways(t *testing.T) {
+	for _, repeats := range []float64{0, 0.2} {
+		w := newWire("loses", 10_000, 50)
+		w.foreign, w.repeats, w.demand = 0.02, repeats, 5000
+		w.run(20 * time.Second)
+		w.demand = 40_000
+		w.run(2 * time.Second)
+		if offered, through := w.run(time.Minute); offered > 1.1*w.capacity || through < 0.9*w.capacity {
+			t.Errorf("with %v of repeats, it was offered %.0f of %.0f, and carried %.0f", repeats, offered, w.capacity, through)
 		}
 	}
 }

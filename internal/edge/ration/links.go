@@ -39,10 +39,9 @@ type host struct {
 	away    bool          // its links have stalled while another host's are sound, so this interface is not to blame
 }
 
-// take takes a sample's counts, and reports whether they have repeats beyond the background.
+// take takes a sample's counts. It returns their sum without the hosts that are away, and whether that has repeats beyond the background.
 // calm says that the edge is sending no more than usual, and stale that its repeats have been acted on.
-func (l *links) take(now time.Duration, counts map[string]Packets, calm, stale bool) (repeated bool) {
-	var sum Packets
+func (l *links) take(now time.Duration, counts map[string]Packets, calm, stale bool) (sum Packets, repeated bool) {
 	var sound bool
 	hosts := make(map[string]host, len(counts))
 	for name, p := range counts {
@@ -64,12 +63,12 @@ func (l *links) take(now time.Duration, counts map[string]Packets, calm, stale b
 	l.paths.take(now, sum)
 	if l.hosts = hosts; stale {
 		l.recent = fading{}
-		return false
+		return sum, false
 	}
 	if l.recent.add(sum, linkFading); calm {
 		l.background.add(sum, backgroundFading)
 	}
-	return sum.Lost > 0 && (l.stalled() || l.recent.share() >= aboveBackground*l.background.share())
+	return sum, sum.Lost > 0 && (l.stalled() || l.recent.share() >= aboveBackground*l.background.share())
 }
 
 func (l *links) most(are func(host) bool) bool {

@@ -35,7 +35,7 @@ func (l *pathLoss) take(now time.Duration, segments Packets) {
 	}
 	l.recent.add(segments, riseFading)
 	l.span.Add(segments)
-	if all := l.span.Passed + l.span.Lost; all >= spanSegments && now-l.spanBegan >= spanTime {
+	if all := l.span.all(); all >= spanSegments && now-l.spanBegan >= spanTime {
 		copy(l.shares[:], l.shares[1:])
 		l.shares[spans-1] = float64(l.span.Lost+1) / float64(all) // a span may have been lucky
 		l.span, l.spanBegan = Packets{}, now

@@ -19,6 +19,9 @@ const (
 	drainLag, repeatLag = 50 * time.Millisecond, 250 * time.Millisecond
 	// Gateways are missing replies if missedShare of the recent answers are to writes that had been answered before.
 	missedShare, missedFading = 0.08, 0.6
+	// Once a loss has outlasted the cuts, the paths count as lossy until they have had no repeat for lossyFor.
+	// Gateways must then repeat missedShare more than ownMissedFactor times what they did under those cuts.
+	lossyFor, ownMissedFactor = time.Minute, 1.25
 	// Handshakes that repeat handshakeLoss of their recent segments, and at least leastRepeats, show a heavy loss.
 	handshakeLoss, leastRepeats = 0.2, 5
 	// Links' repeats say nothing new for explainedFor after a refusal or a drop.
@@ -30,6 +33,11 @@ type Packets struct{ Passed, Lost uint64 }
 
 // Add adds other counts.
 func (p *Packets) Add(other Packets) { p.Passed, p.Lost = p.Passed+other.Passed, p.Lost+other.Lost }
+
+func (p Packets) all() uint64 { return p.Passed + p.Lost }
+
+// share returns that of the lost ones.
+func (p Packets) share() float64 { return float64(p.Lost) / float64(max(p.all(), 1)) }
 
 // A Machine has the signs that the door's own sending does not show.
 type Machine interface {
@@ -48,7 +56,6 @@ type sample struct {
 	length            time.Duration
 	rate, through     float64       // replies a second that were sent, and that are not known to be lost
 	loss              float64       // the share of packets
-	waiting           bool          // most replies are no answers, so few could be missed
 	lag               time.Duration // by which the sign of that loss may be late
 	clean             bool          // there has lately been no sign of a loss
 	stale             bool          // its loss may be from before the last cut
@@ -57,6 +64,7 @@ type sample struct {
 	answers, segments Packets       // as in Machine
 	delay             time.Duration // as in Machine
 	delayKnown        bool
+	risen             bool // the links lose more than their paths do
 	stalled           bool // most links wait to repeat a segment, so no sign of a loss would come from them
 }
 
@@ -79,6 +87,9 @@ type signs struct {
 	links     links
 	answers   Packets
 	missed    fading // of the recent answers
+
+	lossyUntil time.Duration // see lossyFor
+	ownMissed  float64
 
 	waryUntil, cleanAt, cutAt, explainedUntil time.Duration
 }
@@ -104,22 +115,17 @@ func (s *signs) tick(now time.Duration, sent, refusals uint64, usual float64, li
 	}
 	s.recent += (m.rate - s.recent) / recentSamples
 	actedOn := s.cutAt > 0 && now < s.cutAt+repeatLag || now < s.explainedUntil
-	counts := s.machine.Links()
-	for _, p := range counts {
-		m.segments.Add(p)
-	}
-	repeated := s.links.take(now, counts, !limited && m.rate <= usual*surge, actedOn) && busy
-	if repeated {
+	segments, repeated := s.links.take(now, s.machine.Links(), !limited && m.rate <= usual*surge, actedOn)
+	if m.segments, repeated = segments, repeated && busy; repeated {
 		s.beWary(now)
 	}
 	dropped, disowned := s.dropped(now, busy || limited, sent)
 	answers := s.machine.Answers()
 	m.answers = Packets{answers.Passed - s.answers.Passed, answers.Lost - s.answers.Lost}
 	s.missed.add(m.answers, missedFading)
-	m.waiting = float64(m.answers.Passed+m.answers.Lost) < float64(sent-s.sent)/2
-	s.answers, m.missed = answers, s.missed.share() >= missedShare
+	s.answers, m.missed = answers, s.missed.share() >= s.leastMissed(now)
 	m.delay, m.delayKnown = s.machine.Delay()
-	m.through, m.stalled, m.disowned = m.rate, s.links.stalled(), disowned
+	m.through, m.stalled, m.risen, m.disowned = m.rate, s.links.stalled(), s.links.paths.risen, disowned
 	if m.missed {
 		s.provedUntil = now + knownFor
 	}
@@ -130,17 +136,36 @@ func (s *signs) tick(now time.Duration, sent, refusals uint64, usual float64, li
 		m.loss, m.through, s.explainedUntil = dropped, m.rate*(1-dropped), now+explainedFor
 	case s.ofDials && busy && s.handshakesSuffer(now, limited):
 		m.loss, m.through = s.missed.share(), m.rate*(1-s.missed.share())
-	case repeated && (m.stalled || now < s.provedUntil && s.links.paths.risen || !s.ofDials):
+	case repeated && (m.stalled || now < s.provedUntil && m.risen || !s.ofDials):
 		m.loss, m.lag = s.links.loss(now, limited), repeatLag
 	}
 	if m.loss > 0 {
 		s.beWary(now)
 		s.cleanAt = now + 2*m.lag
 	}
+	if m.lag > 0 && s.lossy(now) {
+		s.lossyUntil = now + lossyFor
+	}
 	m.clean = m.loss == 0 && now > s.cleanAt
 	m.stale = s.cutAt > 0 && s.began < s.cutAt+drainLag
 	s.began, s.sent, s.ticks, s.refused = now, sent, 0, 0
 	return m, true
+}
+
+// acceptLoss takes the counts of a time for what the paths lose by themselves.
+func (s *signs) acceptLoss(now time.Duration, segments, answers Packets) {
+	s.links.acceptLoss(segments)
+	s.lossyUntil, s.ownMissed = now+lossyFor, answers.share()
+}
+
+func (s *signs) lossy(now time.Duration) bool { return now < s.lossyUntil }
+
+// leastMissed returns the share of repeated answers that shows missing replies.
+func (s *signs) leastMissed(now time.Duration) float64 {
+	if s.lossy(now) && !s.links.paths.risen {
+		return missedShare + ownMissedFactor*s.ownMissed
+	}
+	return missedShare
 }
 
 // handshakesSuffer reports whether those show a heavy loss, and the links agree that the gateways' own paths are not to blame.

@@ -2,33 +2,100 @@ package ration
 
 import "time"
 
-// Lossy paths between the servers give the same repeats as a full interface. But only the interface loses replies too,
-// and their gateways show that within proofTime, by repeating provedShare of leastAnswers or more.
+// Lossy paths between the servers give the same repeats as a full interface, and as many as one that is kept just full.
+// So a limit that only repeats have set is kept only if it demonstrably ends them.
 const (
-	proofTime    = 700 * time.Millisecond
-	provedShare  = 0.05
-	leastAnswers = 200
+	// It has done so once the links have had a span without any: see spanTime. It is then trusted for as long again
+	// as it has lasted, but at most for mostTrusted, and only until the next deep cut.
+	mostTrusted = 30 * time.Second
+	// Until then each repeat is a strike, unless it is within repeatLag of the last strike or cut.
+	// From trialStrikes on, each lowers the limit, which does not rise above its knee. lastStrike ends it.
+	trialStrikes, lastStrike = 3, 7
+	// Repeats of less than knownFactor times the background need no trial, unless gateways miss replies.
+	knownFactor = 2
+	// Mostly the answer comes sooner. A full interface loses replies too, and their gateways show that within proofTime
+	// of the first cut, by repeating provedShare of leastAnswers or more. If they do not, earlyStrike is enough.
+	proofTime                 = 700 * time.Millisecond
+	provedShare, leastAnswers = 0.05, 200
+	earlyStrike               = 2
 )
 
-// A suspicion follows a cut that only the links' repeats have caused.
+// A verdict is what a suspicion makes of a sample.
+type verdict int
+
+const (
+	undecided verdict = iota
+	lowerLimit
+	endLimit
+)
+
+// A suspicion follows a limit that the links' repeats have cut.
 type suspicion struct {
-	until             time.Duration // 0 if there is none
-	answers, segments Packets
+	open                    bool
+	limitedAt, trustedUntil time.Duration
+
+	first        bool    // it has been open since the first cut
+	firstAnswers Packets // see proofTime
+
+	strikes           int
+	struckAt          time.Duration
+	clean             uint64  // segments since the last repeat
+	answers, segments Packets // since it opened, or since the trial began
 }
 
-// take takes a sample. It reports whether the repeats go on, though the gateways have missed nothing.
-func (u *suspicion) take(now time.Duration, s sample) (refuted bool) {
-	switch all := float64(u.answers.Passed + u.answers.Lost); {
-	case u.until == 0:
-	case s.loss > 0 && s.lag == 0:
-		*u = suspicion{} // the machine itself has lost packets
-	case now < u.until:
-		u.answers.Add(s.answers)
-		u.segments.Add(s.segments)
-	case all < leastAnswers || float64(u.answers.Lost) >= provedShare*all || now > u.until+proofTime:
-		*u = suspicion{}
-	default:
-		return s.loss > 0
+// begin notes the cut that begins a limit.
+func (u *suspicion) begin(now time.Duration, byRepeats bool) {
+	*u = suspicion{limitedAt: now, first: byRepeats}
+}
+
+// cut notes any that repeats have caused.
+func (u *suspicion) cut(now time.Duration, deep bool) {
+	u.open, u.struckAt = u.open || deep || now >= u.trustedUntil, now
+}
+
+func (u *suspicion) trust(now time.Duration) {
+	*u = suspicion{limitedAt: u.limitedAt, trustedUntil: now + min(now-u.limitedAt, mostTrusted)}
+}
+
+func (u *suspicion) onTrial() bool { return u.strikes >= trialStrikes }
+
+// take takes a sample under the limit, and the share that the paths are known to lose.
+func (u *suspicion) take(now time.Duration, s sample, background float64) verdict {
+	if !u.open {
+		return undecided
 	}
-	return false
+	if u.clean += s.segments.Passed; s.segments.Lost > 0 {
+		u.clean = 0
+	}
+	if byMachine := s.loss > 0 && s.lag == 0; byMachine || u.clean >= spanSegments && now >= u.struckAt+spanTime {
+		u.trust(now)
+		return undecided
+	}
+	u.answers.Add(s.answers)
+	u.segments.Add(s.segments)
+	tooSoon := now < u.limitedAt+proofTime || u.firstAnswers.all() < leastAnswers
+	if tooSoon {
+		u.firstAnswers.Add(s.answers)
+	}
+	if s.segments.Lost == 0 || now < u.struckAt+repeatLag {
+		return undecided
+	}
+	u.strikes, u.struckAt = u.strikes+1, now
+	switch {
+	case u.first && !tooSoon && u.strikes >= earlyStrike && u.firstAnswers.share() < provedShare:
+		return endLimit
+	case s.stalled || s.risen: // the interface may still be full
+		u.strikes = 0
+	case !u.onTrial():
+	case !s.missed && u.segments.share() < knownFactor*background:
+		u.trust(now)
+	case u.strikes == lastStrike:
+		return endLimit
+	case u.strikes == trialStrikes:
+		u.answers, u.segments = Packets{}, Packets{}
+		fallthrough
+	default:
+		return lowerLimit
+	}
+	return undecided
 }
