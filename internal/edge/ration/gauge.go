@@ -108,7 +108,7 @@ func (g *Gauge) Tick(now time.Duration, sent, refusals uint64) (overflowed bool)
 	}
 	verdict := g.suspicion.take(now, s, g.signs.links.background.share())
 	if verdict == endLimit {
-		g.signs.acceptLoss(now, g.suspicion.segments, g.suspicion.answers)
+		g.signs.acceptLoss(now, g.suspicion.seen)
 		g.limit = 0
 		return false
 	}
@@ -150,8 +150,12 @@ func (g *Gauge) learnUsual(rate float64) {
 
 // believesRepeats reports whether repeats in a surge are taken for a full interface. Lossy paths between the servers give the
 // same repeats. So once a cut has been made, or has failed to end them, replies must be missing too, or the links must have stalled.
+// If the paths' own loss is known, a rise above that will do too.
 func (g *Gauge) believesRepeats(now time.Duration, s sample) bool {
-	return s.missed || s.stalled || !g.signs.lossy(now) && (g.limit == 0 || g.bearsLight)
+	if g.signs.lossy(now) {
+		return s.missed || s.stalled || s.risen
+	}
+	return s.missed || s.stalled || g.limit == 0 || g.bearsLight
 }
 
 // loseInSurge takes a loss of unknown size. The interface then carries something between the usual rate and the present one.

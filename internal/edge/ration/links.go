@@ -89,7 +89,10 @@ func (l *links) repeatedWithin(now, within time.Duration) bool {
 }
 
 // acceptLoss takes the repeats of a time for the paths' own.
-func (l *links) acceptLoss(p Packets) { l.background = fading{float64(p.Passed), float64(p.Lost)} }
+func (l *links) acceptLoss(p Packets) {
+	l.background = fading{float64(p.Passed), float64(p.Lost)}
+	l.paths.accept(p.share())
+}
 
 // suffer reports whether most hosts' links have just had a repeat.
 func (l *links) suffer(now time.Duration) bool { return l.repeatedWithin(now, commonFor) }

@@ -49,3 +49,10 @@ func (l *pathLoss) take(now time.Duration, segments Packets) {
 		l.risenUntil = now + forgetAfter
 	}
 }
+
+// accept takes a share for the paths' own, until spans show a lesser one.
+func (l *pathLoss) accept(share float64) {
+	for i := range l.shares {
+		l.shares[i] = max(share, grantedLoss)
+	}
+}

@@ -153,9 +153,9 @@ func (s *signs) tick(now time.Duration, sent, refusals uint64, usual float64, li
 }
 
 // acceptLoss takes the counts of a time for what the paths lose by themselves.
-func (s *signs) acceptLoss(now time.Duration, segments, answers Packets) {
-	s.links.acceptLoss(segments)
-	s.lossyUntil, s.ownMissed = now+lossyFor, answers.share()
+func (s *signs) acceptLoss(now time.Duration, e evidence) {
+	s.links.acceptLoss(e.segments)
+	s.lossyUntil, s.ownMissed = now+lossyFor, e.answers.share()
 }
 
 func (s *signs) lossy(now time.Duration) bool { return now < s.lossyUntil }

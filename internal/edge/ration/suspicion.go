@@ -29,6 +29,21 @@ const (
 	endLimit
 )
 
+// evidence sums samples.
+type evidence struct {
+	answers, segments Packets
+	replies           float64
+}
+
+func (e *evidence) add(s sample) {
+	e.answers.Add(s.answers)
+	e.segments.Add(s.segments)
+	e.replies += s.rate * s.length.Seconds()
+}
+
+// waiting reports whether most replies are no answers. The links then hardly work, and few answers could be missed.
+func (e *evidence) waiting() bool { return float64(e.answers.all()) < e.replies/2 }
+
 // A suspicion follows a limit that the links' repeats have cut.
 type suspicion struct {
 	open                    bool
@@ -37,10 +52,10 @@ type suspicion struct {
 	first        bool    // it has been open since the first cut
 	firstAnswers Packets // see proofTime
 
-	strikes           int
-	struckAt          time.Duration
-	clean             uint64  // segments since the last repeat
-	answers, segments Packets // since it opened, or since the trial began
+	strikes  int
+	struckAt time.Duration
+	clean    uint64   // segments since the last repeat
+	seen     evidence // since it opened, or since the trial began
 }
 
 // begin notes the cut that begins a limit.
@@ -71,8 +86,7 @@ func (u *suspicion) take(now time.Duration, s sample, background float64) verdic
 		u.trust(now)
 		return undecided
 	}
-	u.answers.Add(s.answers)
-	u.segments.Add(s.segments)
+	u.seen.add(s)
 	tooSoon := now < u.limitedAt+proofTime || u.firstAnswers.all() < leastAnswers
 	if tooSoon {
 		u.firstAnswers.Add(s.answers)
@@ -82,17 +96,19 @@ func (u *suspicion) take(now time.Duration, s sample, background float64) verdic
 	}
 	u.strikes, u.struckAt = u.strikes+1, now
 	switch {
+	case u.seen.waiting():
+		u.strikes = 0
 	case u.first && !tooSoon && u.strikes >= earlyStrike && u.firstAnswers.share() < provedShare:
 		return endLimit
 	case s.stalled || s.risen: // the interface may still be full
 		u.strikes = 0
 	case !u.onTrial():
-	case !s.missed && u.segments.share() < knownFactor*background:
+	case !s.missed && u.seen.segments.share() < knownFactor*background:
 		u.trust(now)
 	case u.strikes == lastStrike:
 		return endLimit
 	case u.strikes == trialStrikes:
-		u.answers, u.segments = Packets{}, Packets{}
+		u.seen = evidence{}
 		fallthrough
 	default:
 		return lowerLimit
