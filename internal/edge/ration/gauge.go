@@ -105,6 +105,8 @@ func (g *Gauge) Tick(now time.Duration, sent, refusals uint64) (overflowed bool)
 	}
 	if g.limit == 0 {
 		g.suspicion = suspicion{}
+	} else if g.brake.limit > 0 {
+		g.suspicion.queued()
 	}
 	verdict := g.suspicion.take(now, s, g.signs.links.background.share())
 	if verdict == endLimit {

@@ -203,7 +203,7 @@ func TestNothingElseMakesLossyPathsPassForAFullInterface(t *testing.T) {
 		delay, within         time.Duration
 	}{
 		"nothing else":   {0, 0, 0, 3 * time.Second},
-		"a delay":        {0, 0, 30 * time.Millisecond, 3 * time.Second},
+		"a delay":        {0, 0, 30 * time.Millisecond, 8 * time.Second},
 		"a pause":        {0.07, 0.01, 0, 8 * time.Second},
 		"lossy gateways": {0.2, 0.2, 0, 8 * time.Second},
 	} {

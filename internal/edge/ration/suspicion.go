@@ -14,10 +14,11 @@ const (
 	// Repeats of less than knownFactor times the background need no trial, unless gateways miss replies.
 	knownFactor = 2
 	// Mostly the answer comes sooner. A full interface loses replies too, and their gateways show that within proofTime
-	// of the first cut, by repeating provedShare of leastAnswers or more. If they do not, earlyStrike is enough.
+	// of the first cut, by repeating provedShare of leastAnswers or more. If they do not, and there
+	// is no queue, earlyStrike is enough within earlyFor.
 	proofTime                 = 700 * time.Millisecond
 	provedShare, leastAnswers = 0.05, 200
-	earlyStrike               = 2
+	earlyStrike, earlyFor     = 2, 3 * proofTime
 )
 
 // A verdict is what a suspicion makes of a sample.
@@ -49,8 +50,8 @@ type suspicion struct {
 	open                    bool
 	limitedAt, trustedUntil time.Duration
 
-	first        bool    // it has been open since the first cut
-	firstAnswers Packets // see proofTime
+	earlyUntil   time.Duration // see earlyFor
+	firstAnswers Packets       // see proofTime
 
 	strikes  int
 	struckAt time.Duration
@@ -60,13 +61,18 @@ type suspicion struct {
 
 // begin notes the cut that begins a limit.
 func (u *suspicion) begin(now time.Duration, byRepeats bool) {
-	*u = suspicion{limitedAt: now, first: byRepeats}
+	if *u = (suspicion{limitedAt: now}); byRepeats {
+		u.earlyUntil = now + earlyFor
+	}
 }
 
 // cut notes any that repeats have caused.
 func (u *suspicion) cut(now time.Duration, deep bool) {
 	u.open, u.struckAt = u.open || deep || now >= u.trustedUntil, now
 }
+
+// queued notes that packets wait in a queue, which no lossy path makes. But starved processors do, so that proves nothing.
+func (u *suspicion) queued() { u.earlyUntil = 0 }
 
 func (u *suspicion) trust(now time.Duration) {
 	*u = suspicion{limitedAt: u.limitedAt, trustedUntil: now + min(now-u.limitedAt, mostTrusted)}
@@ -98,7 +104,7 @@ func (u *suspicion) take(now time.Duration, s sample, background float64) verdic
 	switch {
 	case u.seen.waiting():
 		u.strikes = 0
-	case u.first && !tooSoon && u.strikes >= earlyStrike && u.firstAnswers.share() < provedShare:
+	case now < u.earlyUntil && !tooSoon && u.strikes >= earlyStrike && u.firstAnswers.share() < provedShare:
 		return endLimit
 	case s.stalled || s.risen: // the interface may still be full
 		u.strikes = 0

@@ -134,3 +134,15 @@ func TestTheRationSettlesSoonAfterAFailoverWhateverTheSeed(t *testing.T) {
 		t.Error(shown)
 	}
 }
+
+// With these seeds the links hardly work at first. Few writes are then answered, and so few are seen to be repeated.
+func TestAHeavySilentOverloadIsNotTakenForLossyPaths(t *testing.T) {
+	slow.Skip(t)
+	t.Parallel()
+	for _, seed := range []int{5, 8} {
+		r := runShared(t, seed, "", interfaces["silent"], load{0.5, 2}, load{3, 4}, load{0.5, 2})
+		if err := checkShared(t, r, 4, 8); err != nil {
+			t.Errorf("with seed %d, %v", seed, err)
+		}
+	}
+}
