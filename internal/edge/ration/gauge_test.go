@@ -24,6 +24,8 @@ type wire struct {
 	// Each link has so many segments in a tick, and gateways repeat that share of the writes whose answers the interface has passed.
 	segments int
 	repeats  float64
+	// held is the share of the replies that are no answers.
+	held float64
 	// others is what another interface has in a tick.
 	others Packets
 	// Its queue takes up to deepest. Round trips take foreignDelay more, whatever the edge sends.
@@ -91,7 +93,7 @@ func (w *wire) run(length time.Duration) (offered, through float64) {
 			again, w.missing = min(w.missing[0], rate*tickInterval.Seconds()), w.missing[1:]
 		}
 		again += (rate*tickInterval.Seconds() - again) * w.repeats
-		w.answers.Add(Packets{uint64(rate*tickInterval.Seconds() - again), uint64(again)})
+		w.answers.Add(Packets{uint64((rate*tickInterval.Seconds() - again) * (1 - w.held)), uint64(again * (1 - w.held))})
 		for i, host := range []string{"a", "b"} {
 			p := w.links[host]
 			for range w.segments {
@@ -196,21 +198,22 @@ func TestABurstOnPathsThatHaveJustTurnedLossyIsSoonLetThrough(t *testing.T) {
 	}
 }
 
-// Gateways repeat writes since a link has paused, or since their own paths are lossy. Starved processors delay round trips.
+// Gateways repeat writes since a link has paused, or since their own paths are lossy. Starved processors delay round trips and answers.
 func TestNothingElseMakesLossyPathsPassForAFullInterface(t *testing.T) {
 	for name, c := range map[string]struct {
-		firstRepeats, repeats float64
-		delay, within         time.Duration
+		firstRepeats, repeats, held float64
+		delay, within               time.Duration
 	}{
-		"nothing else":   {0, 0, 0, 3 * time.Second},
-		"a delay":        {0, 0, 30 * time.Millisecond, 8 * time.Second},
-		"a pause":        {0.07, 0.01, 0, 8 * time.Second},
-		"lossy gateways": {0.2, 0.2, 0, 8 * time.Second},
+		"nothing else":   {0, 0, 0, 0, 3 * time.Second},
+		"a delay":        {0, 0, 0, 30 * time.Millisecond, 8 * time.Second},
+		"late answers":   {0.3, 0.3, 0.75, 30 * time.Millisecond, 8 * time.Second},
+		"a pause":        {0.07, 0.01, 0, 0, 8 * time.Second},
+		"lossy gateways": {0.2, 0.2, 0, 0, 8 * time.Second},
 	} {
 		for seed := range uint64(20) {
 			w := newWire("loses", 1e6, 50)
 			w.random, w.segments, w.foreign, w.demand = rand.New(rand.NewPCG(seed, 0)), 1, 0.02, 5000
-			w.repeats, w.foreignDelay = c.firstRepeats, c.delay
+			w.repeats, w.held, w.foreignDelay = c.firstRepeats, c.held, c.delay
 			w.run(2 * time.Second)
 			w.repeats = c.repeats
 			w.run(c.within - 2*time.Second)

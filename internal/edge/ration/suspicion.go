@@ -42,7 +42,7 @@ func (e *evidence) add(s sample) {
 	e.replies += s.rate * s.length.Seconds()
 }
 
-// waiting reports whether most replies are no answers. The links then hardly work, and few answers could be missed.
+// waiting reports whether most replies are no answers. Few could then be missed.
 func (e *evidence) waiting() bool { return float64(e.answers.all()) < e.replies/2 }
 
 // A suspicion follows a limit that the links' repeats have cut.
@@ -102,9 +102,7 @@ func (u *suspicion) take(now time.Duration, s sample, background float64) verdic
 	}
 	u.strikes, u.struckAt = u.strikes+1, now
 	switch {
-	case u.seen.waiting():
-		u.strikes = 0
-	case now < u.earlyUntil && !tooSoon && u.strikes >= earlyStrike && u.firstAnswers.share() < provedShare:
+	case now < u.earlyUntil && !tooSoon && !u.seen.waiting() && u.strikes >= earlyStrike && u.firstAnswers.share() < provedShare:
 		return endLimit
 	case s.stalled || s.risen: // the interface may still be full
 		u.strikes = 0

@@ -140,8 +140,8 @@ func TestAHeavySilentOverloadIsNotTakenForLossyPaths(t *testing.T) {
 	slow.Skip(t)
 	t.Parallel()
 	for _, seed := range []int{5, 8} {
-		r := runShared(t, seed, "", interfaces["silent"], load{0.5, 2}, load{3, 4}, load{0.5, 2})
-		if err := checkShared(t, r, 4, 8); err != nil {
+		r := runShared(t, seed, "", interfaces["silent"], load{0.5, 2}, load{3, 4}, load{0.5, 6})
+		if err := checkShared(t, r, 4, 12); err != nil {
 			t.Errorf("with seed %d, %v", seed, err)
 		}
 	}
