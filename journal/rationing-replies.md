@@ -136,12 +136,13 @@ So had the rule as kept, to 28,000, in its one run on starved machines. Its long
 
 ## What an independent test found
 
-A model that had not written the ration tried it on one machine, and found three faults, each with a file in `bugs/`.
+A model that had not written the ration tried it on one machine, and found these faults, each with a file in `bugs/`.
 
 | fault | rule since |
 |---|---|
 | [Another interface's drops](bugs/another-interfaces-drops-held-an-edge-back.md) | Only an interface that has had about as many packets as the replies counts. |
-| [Lossy paths between sites](bugs/lossy-paths-held-an-edge-back.md) | After one cut, repeats count in a surge only if gateways are missing replies too. Repeats that outlast the cuts end the limit. |
+| [Lossy paths between sites](bugs/lossy-paths-held-an-edge-back.md) | After one cut, repeats count in a surge only if gateways are missing replies too. Repeats that outlast the cuts end the limit, and a trial finds that out. |
+| [Lossy gateways beside them](bugs/lossy-gateways-and-links-thinned-dials.md), found later | Dials are thinned only if the links lose more than the least that they have lately lost. |
 | [Operators could not connect](bugs/thinned-dials-shut-out-operators.md) | Their addresses are spared. |
 
 Requiring missed replies for the first cut too came 250 ms late, and the simulator then carried half to three quarters of the capacity.

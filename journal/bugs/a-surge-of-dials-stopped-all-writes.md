@@ -42,6 +42,6 @@ The silent interface has no queue, and delay did not help there: two of its thre
 
 **Tests.** `TestDialsAreCutForAsLongAsHandshakesShowAHeavyLoss`, `TestGatewaysOwnLossyPathsLeaveNoDialUnanswered` and `TestDialsKeepALongQueueShort`.
 
-**Cost.** The handshakes' sign comes late, so the share falls too far, and few dials are answered for about 3 s after each heavy loss. A fleet whose own paths lose a fifth is thinned if the links between sites begin to lose packets too.
+**Cost.** The handshakes' sign comes late, so the share falls too far, and few dials are answered for about 3 s after each heavy loss. This fix also [thinned lossy fleets beside slightly lossy links](lossy-gateways-and-links-thinned-dials.md).
 
 **What remains.** With a silent loss, steady gateways still wait for seconds. Nothing limits the packets of connections that are already open.

@@ -14,8 +14,8 @@ const (
 	// Repeats of less than knownFactor times the background need no trial, unless gateways miss replies.
 	knownFactor = 2
 	// Mostly the answer comes sooner. A full interface loses replies too, and their gateways show that within proofTime
-	// of the first cut, by repeating provedShare of leastAnswers or more. If they do not, and there
-	// is no queue, earlyStrike is enough within earlyFor.
+	// of the first cut, by repeating provedShare of leastAnswers or more. If they do not, though answers
+	// flow and there is no queue, earlyStrike is enough within earlyFor.
 	proofTime                 = 700 * time.Millisecond
 	provedShare, leastAnswers = 0.05, 200
 	earlyStrike, earlyFor     = 2, 3 * proofTime
@@ -80,6 +80,8 @@ func (u *suspicion) trust(now time.Duration) {
 
 func (u *suspicion) onTrial() bool { return u.strikes >= trialStrikes }
 
+func (u *suspicion) missedNothing() bool { return !u.seen.waiting() && u.firstAnswers.share() < provedShare }
+
 // take takes a sample under the limit, and the share that the paths are known to lose.
 func (u *suspicion) take(now time.Duration, s sample, background float64) verdict {
 	if !u.open {
@@ -102,7 +104,7 @@ func (u *suspicion) take(now time.Duration, s sample, background float64) verdic
 	}
 	u.strikes, u.struckAt = u.strikes+1, now
 	switch {
-	case now < u.earlyUntil && !tooSoon && !u.seen.waiting() && u.strikes >= earlyStrike && u.firstAnswers.share() < provedShare:
+	case !tooSoon && now < u.earlyUntil && u.strikes >= earlyStrike && u.missedNothing():
 		return endLimit
 	case s.stalled || s.risen: // the interface may still be full
 		u.strikes = 0
