@@ -55,7 +55,7 @@ func (w *wire) Drivers() map[string]Packets {
 func (w *wire) Delay() (time.Duration, bool) { return w.queue + w.foreignDelay, true }
 
 func (w *wire) Answers() Packets {
-return Packets{uint64(float64(w.answers.Passed)*(1-w.held)), uint64(float64(w.answers.Lost)*(1-w.held))}
+	return Packets{uint64(float64(w.answers.Passed) * (1 - w.held)), uint64(float64(w.answers.Lost) * (1 - w.held))}
 }
 
 func (w *wire) Links() (links map[string]Packets) {

@@ -80,7 +80,9 @@ func (u *suspicion) trust(now time.Duration) {
 
 func (u *suspicion) onTrial() bool { return u.strikes >= trialStrikes }
 
-func (u *suspicion) missedNothing() bool { return !u.seen.waiting() && u.firstAnswers.share() < provedShare }
+func (u *suspicion) missedNothing() bool {
+	return !u.seen.waiting() && u.firstAnswers.share() < provedShare
+}
 
 // take takes a sample under the limit, and the share that the paths are known to lose.
 func (u *suspicion) take(now time.Duration, s sample, background float64) verdict {
