@@ -22,5 +22,5 @@ In traces the two cases differ in the links, and not in the handshakes, which re
 
 **Tests.** `TestLossyGatewaysBesideSlightlyLossyLinksLeaveNoDialUnanswered` and `TestALossThatOutlastsTheCutsEndsTheLimitOnDials` failed before. `TestDialsAreCutIfLossyLinksLoseFarMore` guards the other side.
 
-**Cost.** Beside lossy gateways, links that begin to lose 4 to 10% are taken for a full interface until five spans have passed, which takes 10 s or more. The paths are never granted over 8%, so links that lose about 15% always are.
+**Cost.** Beside lossy gateways, links that begin to lose 4 to 10% are taken for a full interface until five spans have passed, which takes 10 s or more. The paths are never granted over 8%, so links that lose about 15% always are. `TestLinksThatHaveJustTurnedVeryLossyLeaveNoDialUnanswered` is expected to fail.
 If an overload has kept the links lossy for all five spans, or has crept up as slowly, dials are cut only once the links lose up to 20%.

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"corvale.example/harrowgate/internal/lab/knownbug"
 )
 
 const offeredDials = 400.0
@@ -129,6 +131,17 @@ func TestALossThatOutlastsTheCutsEndsTheLimitOnDials(t *testing.T) {
 		w.run(25*time.Second, gatewayLoss)
 		w.mustAnswerAll(t, time.Minute, gatewayLoss)
 	})
+}
+
+// See journal/bugs/lossy-gateways-and-links-thinned-dials.md.
+func TestLinksThatHaveJustTurnedVeryLossyLeaveNoDialUnanswered(t *testing.T) {
+	w := newDialWire()
+	w.segments, w.linkLoss = 10, 0.06
+	var shown error
+	if w.run(10*time.Second, 0.3); w.unanswered > 0 {
+		shown = fmt.Errorf("%.0f dials were left unanswered", w.unanswered)
+	}
+	knownbug.Expect(t, shown)
 }
 
 func TestDialsAreCutIfLossyLinksLoseFarMore(t *testing.T) {
