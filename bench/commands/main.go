@@ -67,6 +67,9 @@ func run() error {
 	if err != nil {
 		return err
 	}
+	if err := makeUneven(c); err != nil {
+		return err
+	}
 	probes, err := startProbes(ctx, c)
 	if err != nil {
 		return err
@@ -98,7 +101,7 @@ GOMAXPROCS=%d exec taskset -c $cores %s "$@"
 	}
 	return local.Start(ctx, local.Options{
 		Binary: binary, Dir: filepath.Join(work, "cluster"), Groups: groups, Replicas: replicas, Edges: *edges,
-		Commands: []string{"commands/"}, DiskBudget: 1024 * config.MiB,
+		Commands: []string{"commands/"}, DiskBudget: 1024 * config.MiB, Faults: *syncs > 0,
 	})
 }
 

@@ -4,6 +4,7 @@
 #
 #   bench/commands/run.sh
 #   EXCHANGE=short bench/commands/run.sh
+#   bench/commands/run.sh -syncs 20ms -stalls 40ms -starved 0.25
 #   LISTENERS=60000 SHARDS=2 bench/commands/run.sh -edges 3 -procs 2 -cores '0 1 2-3 4-5'
 set -euo pipefail
 work=$(mktemp -d)
