@@ -17,7 +17,7 @@ const (
 	inflowGrowth, inflowDecay = 1.2, 0.97
 	// At an edge with listeners, or lately with any backlog, it grows only by waryGrowth.
 	// The feed takes a while to show what has passed, and every other edge may have passed as much.
-	waryGrowth = 1.03
+	waryGrowth, waryFor = 1.03, 500 * time.Millisecond
 	// A command whose own wake-ups wait for half of reads.LongBacklog gets no further part. So senders at all edges
 	// get equal shares, as their flows do. The others always get leastShare of the rate, in case only this edge is slow.
 	leastShare = 0.25
@@ -30,9 +30,6 @@ const (
 	// So are the last of the sender that holds the most, beyond maxHeldBytes.
 	maxHeldBytes = 8 << 20
 )
-
-// WhyPutOff is the reason in such an answer.
-const WhyPutOff = "the gateways cannot take commands any faster"
 
 // A partGate lets the parts of fleet commands pass at about the rate at which their recipients can be woken.
 type partGate struct {
@@ -65,7 +62,7 @@ func (c *Core) SetBacklog(now time.Duration, backlog reads.Backlog) {
 func (g *partGate) earn(now time.Duration, backlog reads.Backlog) {
 	room := max(0, 1-float64(backlog.Takes)/float64(reads.LongBacklog))
 	if backlog.Takes > 0 || backlog.Watching {
-		g.waryUntil = now + reads.LongBacklog
+		g.waryUntil = now + waryFor
 	}
 	switch {
 	case g.held.bytes == 0 || room <= 0.5 || g.credit > 1:
@@ -123,7 +120,7 @@ func (c *Core) takePart(now time.Duration, cmd *command, flow uint64) {
 func (c *Core) putOffPart(cmd *command) {
 	c.stats.PutOff++
 	cmd.conn.credential.account.requests.refund(commandCost)
-	cmd.asker.Answer(&wire.FleetAnswer{Token: cmd.id, Result: wire.RetryLater, Data: []byte(WhyPutOff)})
+	cmd.asker.Answer(&wire.FleetAnswer{Token: cmd.id, Result: wire.RetryLater, Data: []byte(wire.WhyPutOff)})
 	c.commands.finish(cmd)
 }
 

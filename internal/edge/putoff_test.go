@@ -37,7 +37,7 @@ func (w *world) passWith(d time.Duration, backlog reads.Backlog) {
 func (c *client) putOff() (count int) {
 	for _, frame := range c.frames {
 		var a wire.FleetAnswer
-		count += int(wire.Flag(a.Decode(frame.Body()) == nil && a.Result == wire.RetryLater && string(a.Data) == WhyPutOff, 1))
+		count += int(wire.Flag(a.Decode(frame.Body()) == nil && a.Result == wire.RetryLater && string(a.Data) == wire.WhyPutOff, 1))
 	}
 	return count
 }
@@ -119,7 +119,7 @@ func TestOnlyTheWriterWhoseCommandsWaitIsPutOff(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 8, Config{})
 	room, meter := w.registered("room"), w.registered("meter")
-	w.core.SetBacklog(w.now, reads.Backlog{Takes: reads.RefusingBacklog, Rate: 8000, Flows: map[uint64]int{reads.FlowOf([]byte("room"), nil): 4000}})
+	w.core.SetBacklog(w.now, reads.Backlog{Takes: reads.LongBacklog, Rate: 8000, Flows: map[uint64]int{reads.FlowOf([]byte("room"), nil): 4000}})
 	room.submit(1)
 	meter.submit(1)
 	w.settle()

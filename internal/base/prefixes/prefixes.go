@@ -55,6 +55,14 @@ func (m *Map[V]) Matches(topic []byte) (found bool) {
 	return found
 }
 
+// HasLonger reports whether any of the prefixes begins with start, and goes on.
+func (m *Map[V]) HasLonger(start []byte) (found bool) {
+	if m.tree != nil {
+		m.tree.WalkPrefix(view(start), func(prefix string, _ any) bool { found = len(prefix) > len(start); return found })
+	}
+	return found
+}
+
 // Each calls f with the value of every prefix that topic begins with, shortest first.
 func (m *Map[V]) Each(topic []byte, f func(V)) {
 	if m.tree != nil {

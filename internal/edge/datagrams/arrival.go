@@ -39,7 +39,7 @@ type Arrival struct {
 	asker    *asker
 	request  edge.Request
 	piece    wire.Piece  // in place of the request
-	listen   wire.Await  // beside the request; of a Have, the ID and After
+	listen   wire.Await  // beside the request; of a Have, the ID and After; of an advance, the Prefix and After
 	term     seal.Term   // of an Await
 	newest   wire.Commit // see LookUp
 	after    wire.Commit // of a Collect

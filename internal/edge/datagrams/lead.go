@@ -6,8 +6,10 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
+var newsSize = seal.ReplyOverhead + len(new(wire.News).Append(nil))
+
 // wakeUpCredit pays for the wake-ups that follow a record until its gateway registers again.
-var wakeUpCredit = (seal.MaxReplies - 2) * (seal.ReplyOverhead + len(new(wire.News).Append(nil)))
+var wakeUpCredit = (seal.MaxReplies - 2) * newsSize
 
 // A bringer is the caller of a wire.Await.
 type bringer struct {

@@ -59,6 +59,7 @@ func (a *Arrival) parse() error {
 		if m.Decode(frame.Body()) == nil && m.Op != wire.PositionOpen && m.Op != wire.PositionAdvance {
 			return fmt.Errorf("%w: a datagram can only open or advance a position", wire.ErrMalformed)
 		}
+		a.listen.Prefix, a.listen.After = m.Prefix, m.Commit*wire.Commit(wire.Flag(m.Op == wire.PositionAdvance, 1))
 	case wire.TypeFetch, wire.TypeContinue, wire.TypeChoose:
 		return fmt.Errorf("%w: a datagram cannot carry frame type %d", wire.ErrMalformed, frame.Type())
 	}
@@ -78,7 +79,7 @@ func (a *Arrival) LookUp(board *reads.Board) {
 	}
 }
 
-// A Read is a Listen, an Await, a Have or a Collect that a Desk has permitted.
+// A Read is a Listen, an Await, a Have or a Collect that a Desk has permitted, or the news of an advance.
 type Read struct {
 	way          way
 	kind         wire.Type
@@ -106,6 +107,14 @@ func (d *Desk) permit(a *Arrival, k *asker, request *reads.Request) {
 // passHave passes one on.
 func (d *Desk) passHave(a *Arrival) {
 	d.reads = append(d.reads, &Read{kind: wire.TypeHave, registration: reads.Registration{Reader: wire.ReaderOf(a.key), ID: a.listen.ID, After: a.listen.After}})
+}
+
+// noteAdvance passes on how far a gateway has read, if it may have been woken by UDP.
+func (d *Desk) noteAdvance(a *Arrival, k *asker) {
+	if m := &a.listen; a.sealed.Frame.Type() == wire.TypePosition && m.After != 0 && k.route.Line == nil {
+		read := reads.Registration{Reader: wire.ReaderOf(a.key), Prefix: string(m.Prefix), After: m.After}
+		d.reads = append(d.reads, &Read{way: way{route: k.route}, kind: wire.TypePosition, registration: read})
+	}
 }
 
 // noteCopy passes on a further copy of a Listen. It may be the gateway's own, which somebody on the path has outrun.
@@ -142,11 +151,16 @@ func NewReaders(core *reads.Core, staged func(), honours func(seal.Term) bool) *
 
 // Start begins a read.
 func (r *Readers) Start(now time.Duration, read *Read) {
-	if m := &read.registration; read.kind == wire.TypeHave {
+	switch m := &read.registration; read.kind {
+	case wire.TypeHave:
 		r.core.Have(m.Reader, wire.Have{ID: m.ID, After: m.After})
 		return
+	case wire.TypePosition:
+		r.core.Confirms(m.Reader, m.Prefix, m.After, read.repays)
+		return
+	default:
 	}
-	c := &caller{readers: r, way: read.way, short: read.kind == wire.TypeAwait || read.registration.Standby}
+	c := &caller{readers: r, way: read.way, short: read.kind == wire.TypeAwait || read.registration.Standby, told: read.registration.Quiet}
 	switch {
 	case read.isCopy:
 		// The wake-ups go to whoever brought the first copy, so any other must not rely on them.
@@ -168,6 +182,16 @@ func (r *Readers) Start(now time.Duration, read *Read) {
 	default:
 		r.core.Ask(now, reads.NewClient(c), read.collect)
 	}
+}
+
+// repays reports whether an advance has come from a listener's address. It then pays for the wake-up that it has answered.
+func (r *Read) repays(waker reads.Waker) bool {
+	c, _ := waker.(*caller)
+	if c == nil || c.way.route != r.way.route {
+		return false
+	}
+	c.way.credit += newsSize
+	return true
 }
 
 // stageDismissal makes the reply that ends a registration by UDP, if the core has kept that: see Parcel.KeptFor.
@@ -218,6 +242,7 @@ type caller struct {
 	answer  *Parcel // nil unless it is Held
 	copies  uint16  // of its Listen that have been answered
 	short   bool    // see wire.News.Short
+	told    bool    // it has had its first news, or wants none
 }
 
 // maxCopies bounds those, so that whoever has recorded one cannot have the edge seal reply after reply.
@@ -247,8 +272,9 @@ func (c *caller) send(m wire.Message) (sent bool) {
 
 // Tell implements reads.Waker.
 func (c *caller) Tell(m wire.News) {
-	m.Short = c.short
-	if r := c.readers; m.Registered && r.KeepsDismissals && c.way.route.Line == nil {
+	first := !c.told
+	m.Short, c.told = c.short, true
+	if r := c.readers; first && m.Registered && r.KeepsDismissals && c.way.route.Line == nil {
 		c.answer, r.held = new(Parcel), append(r.held, c)
 		c.answer.stage(&c.way, &m, Claim{})
 		r.staged()

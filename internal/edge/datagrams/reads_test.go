@@ -131,3 +131,30 @@ func TestAGatewayIsToldThatACopyOfItsListenCameFirst(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnAdvanceFromAListenersAddressAnswersItsWakeUp(t *testing.T) {
+	b := newBench(t)
+	g, readers := b.newListener()
+	own, other := Route{Gateway: netip.MustParseAddrPort("192.0.2.1:1")}, Route{Gateway: netip.MustParseAddrPort("192.0.2.1:2")}
+	receive := func(from Route, m wire.Message) []*Read {
+		var a Arrival
+		a.Open(b.ring, b.unix(), from, g.seal(m))
+		b.desk.Receive(b.now, b.unix(), &a)
+		return b.desk.TakeReads()
+	}
+	prefix := []byte("commands/meter/")
+	c := &caller{readers: readers, way: receive(own, &wire.Listen{ID: 1, After: 1, Seconds: 60, Prefix: prefix})[0].way}
+	if passed := receive(own, &wire.Position{ID: 1, Op: wire.PositionOpen, Commit: 7, Name: []byte("meter"), Prefix: prefix}); len(passed) > 0 {
+		t.Errorf("an open is passed on as %+v", passed[0])
+	}
+	for _, from := range []Route{other, own} {
+		credit := c.way.credit
+		passed := receive(from, &wire.Position{ID: 2, Op: wire.PositionAdvance, Commit: 7, Name: []byte("meter"), Prefix: prefix})
+		if len(passed) != 1 || passed[0].registration.After != 7 || passed[0].registration.Prefix != string(prefix) {
+			t.Fatalf("an advance is passed on as %+v", passed)
+		}
+		if answers := passed[0].repays(c); answers != (from == own) || (c.way.credit > credit) != answers {
+			t.Errorf("from %v it answers the wake-up: %t, and pays %d bytes", from.Gateway, answers, c.way.credit-credit)
+		}
+	}
+}

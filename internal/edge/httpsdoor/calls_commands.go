@@ -38,7 +38,7 @@ type commandResponse struct {
 // askFleet implements commanding.Asker, for one request at a time. It repeats only a part that has been put off.
 func (c *call) askFleet(ctx context.Context, m *wire.FleetRequest) (*wire.FleetAnswer, error) {
 	a, _, err := ask[wire.FleetAnswer](c, (*edge.Request).SetFleet, m)
-	for err == nil && a.Result == wire.RetryLater && string(a.Data) == edge.WhyPutOff && ctx.Err() == nil {
+	for err == nil && a.Result == wire.RetryLater && string(a.Data) == wire.WhyPutOff && ctx.Err() == nil {
 		time.Sleep(edge.TickInterval)
 		a, _, err = ask[wire.FleetAnswer](c, (*edge.Request).SetFleet, m)
 	}

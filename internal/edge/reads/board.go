@@ -5,8 +5,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/zeebo/xxh3"
-
+	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -15,6 +14,8 @@ const (
 	boardGeneration = 1 << 23
 	// maxAskedStems bounds the stems that are watched only for the sake of Board.Newest.
 	maxAskedStems = 4096
+	// The cache misses of fetchedAtOnce prefixes overlap.
+	fetchedAtOnce = 32
 )
 
 // StemOf returns the prefix that an edge watches for a gateway which follows one prefix and writes to others.
@@ -41,7 +42,8 @@ type Board struct {
 	unfilled []*stem
 
 	// By the prefix's hash. A collision can only raise a number, which costs a needless read.
-	recent, older                    map[uint64]wire.Commit
+	hasher                           prefixHasher
+	recent, older                    *newestByHash
 	highest, olderThrough, forgotten wire.Commit
 	groups                           *wire.Map // as in Core
 }
@@ -73,7 +75,7 @@ func (b *Board) Newest(follows, writes []string) (newest wire.Commit) {
 		if s.filled {
 			from = 1
 		}
-		newest, known = max(newest, from, b.forgotten, b.lookUp(xxh3.HashString(prefix))), known && s.from != 0
+		newest, known = max(newest, from, b.forgotten, b.lookUp(b.hasher.ofText(prefix))), known && s.from != 0
 	}
 	if !known {
 		return 0
@@ -91,7 +93,7 @@ func (b *Board) choose(prefix, stem string) string {
 
 func (b *Board) add(name string) *stem {
 	if b.stems == nil {
-		b.stems, b.recent = map[string]*stem{}, map[uint64]wire.Commit{}
+		b.stems = map[string]*stem{}
 	}
 	s := &stem{prefix: strings.Clone(name)}
 	b.stems[s.prefix] = s
@@ -108,10 +110,13 @@ func (b *Board) setFilled(s *stem, filled bool) {
 
 // lookUp returns 0 for a prefix that the board lacks.
 func (b *Board) lookUp(hash uint64) wire.Commit {
-	if commit, found := b.recent[hash]; found {
-		return commit
+	if own := b.recent.find(hash); own != nil {
+		return own.commit
 	}
-	return b.older[hash]
+	if own := b.older.find(hash); own != nil {
+		return own.commit
+	}
+	return 0
 }
 
 // find returns the newest record of a prefix under a stem that is being watched, and the number above which the board has
@@ -119,20 +124,70 @@ func (b *Board) lookUp(hash uint64) wire.Commit {
 func (b *Board) find(s *stem, prefix []byte) (newest, bound wire.Commit) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.lookUp(xxh3.Hash(prefix)), max(s.from, b.forgotten)
+	return b.lookUp(b.hasher.of(prefix)), max(s.from, b.forgotten)
 }
 
 // note takes a record of a prefix, and returns what was its newest.
 func (b *Board) note(prefix []byte, commit wire.Commit) (previous wire.Commit) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if len(b.recent) >= boardGeneration {
-		b.recent, b.older, b.forgotten, b.olderThrough = map[uint64]wire.Commit{}, b.recent, b.olderThrough, b.highest
+	return b.raise(b.hasher.of(prefix), commit)
+}
+
+// noteAll is note for the prefixes of some backlinks, which it completes.
+func (b *Board) noteAll(hashes []uint64, links backlinks) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for i, hash := range hashes {
+		if i%fetchedAtOnce == 0 && b.recent != nil {
+			b.recent.index.Fetch(hashes[i:min(i+fetchedAtOnce, len(hashes))])
+		}
+		links[i].previous = b.raise(hash, links[i].commit)
 	}
-	hash := xxh3.Hash(prefix)
-	previous = b.lookUp(hash)
-	b.recent[hash], b.highest = max(commit, previous), max(commit, b.highest)
+}
+
+func (b *Board) raise(hash uint64, commit wire.Commit) (previous wire.Commit) {
+	if b.recent == nil || b.recent.entries.Last() >= boardGeneration {
+		b.recent, b.older, b.forgotten, b.olderThrough = new(newestByHash), b.recent, b.olderThrough, b.highest
+	}
+	own := b.recent.find(hash)
+	if own == nil {
+		own = b.recent.add(hash)
+		if old := b.older.find(hash); old != nil {
+			own.commit = old.commit
+		}
+	}
+	previous, own.commit, b.highest = own.commit, max(commit, own.commit), max(commit, b.highest)
 	return previous
+}
+
+// newestByHash is one generation of a Board. It may be nil if it is empty.
+type newestByHash struct {
+	index   flat.Index
+	entries flat.Pool[newestOf]
+}
+
+type newestOf struct {
+	hash   uint64
+	commit wire.Commit
+}
+
+func (n *newestByHash) find(hash uint64) *newestOf {
+	if n == nil {
+		return nil
+	}
+	if ref := n.index.Find(hash, func(ref flat.Ref) bool { return n.entries.At(ref).hash == hash }); ref != 0 {
+		return n.entries.Edit(ref)
+	}
+	return nil
+}
+
+func (n *newestByHash) add(hash uint64) *newestOf {
+	ref := n.entries.Alloc()
+	n.index.Add(hash, ref)
+	own := n.entries.Edit(ref)
+	own.hash = hash
+	return own
 }
 
 // change runs f, which changes what Newest reads.
@@ -145,6 +200,6 @@ func (b *Board) change(f func()) {
 // clear forgets every record, once no stem is watched. Their numbers may be of a history that is lost.
 func (b *Board) clear() {
 	b.change(func() {
-		b.recent, b.older, b.forgotten, b.olderThrough, b.highest = map[uint64]wire.Commit{}, nil, 0, 0, 0
+		b.recent, b.older, b.forgotten, b.olderThrough, b.highest = nil, nil, 0, 0, 0
 	})
 }

@@ -8,7 +8,7 @@
 // first records wait for one too, or they might have been discarded long before.
 // Whether a record has expired is judged here too, for every door (expiry.go).
 // A gateway may also wait without reading, and be woken when it has a record (listener.go, stem.go, lead.go).
-// However it waits, it is woken only as fast as the cluster can serve it (wakequeue.go, wakerate.go).
+// However it waits, it is woken only as fast as the cluster can serve it (wakequeue.go, reserve.go, wakerate.go).
 //
 // A Core is not safe for concurrent use. Every method takes the time on the
 // host's monotonic clock. The edge's own core has checked each reader's rights.
@@ -116,6 +116,8 @@ type Core struct {
 	stems     stems
 	listeners listeners
 	wakeQueue wakeQueue
+	reserve   reserve
+	uses      uses
 	dialQueue wakeQueue // see dialrate.go
 	dialRate  dialRate
 	dialsNext bool // see sendWakeUps
@@ -135,7 +137,8 @@ type Core struct {
 // New returns a core that knows of no replica until Tick.
 func New(config Config, host Host) *Core {
 	config.FeedBytes, config.AnswerBytes = cmp.Or(config.FeedBytes, 32<<20), cmp.Or(config.AnswerBytes, usualAnswer)
-	c := &Core{config: config, host: host, wakeRate: newWakeRate(cmp.Or(config.WakeRate, math.Inf(1)))}
+	c := &Core{config: config, host: host, wakeRate: newWakeRate(cmp.Or(config.WakeRate, math.Inf(1))), uses: firstUses}
+	c.board.hasher, c.listeners.byPrefix.hasher = prefixHasher(config.Seed), prefixHasher(config.Seed)
 	c.dialRate = dialRate{perSecond: firstDialRate, credit: dialBurst}
 	c.replicas.shunned, c.replicas.mutes = make([]time.Duration, wire.MaxReplicas), make([]mute, wire.MaxReplicas)
 	c.replicas.turn = int(config.Seed % uint64(config.Replicas))
@@ -207,6 +210,9 @@ func (r *Request) Refusal(result wire.Result) wire.Message {
 // Ask starts a read. It replaces the client's last.
 func (c *Core) Ask(now time.Duration, client *Client, request *Request) {
 	defer c.begin(now)()
+	if request.Once {
+		c.collects(request.Reader, request.Prefix)
+	}
 	c.ask(client, request, now)
 }
 
@@ -328,7 +334,7 @@ func (c *Core) Tick(now time.Duration, cluster Cluster) {
 	c.releaseStandbys()
 	c.wakeRate.review(now)
 	c.dialRate.review(now)
-	c.proof.wanted = c.proof.wanted || c.wakeQueue.count > 0 // the rate goes by its trips
+	c.proof.wanted = c.proof.wanted || c.wakeQueue.count+c.reserve.count > 0 // the rate goes by its trips
 	c.watchFeed()
 	c.watchScans()
 	if c.replicas.CutOff && !wasCutOff {
@@ -370,7 +376,7 @@ func (c *Core) Stats() Stats {
 	s := c.stats
 	s.Readers, s.Watched, s.HeldBytes, s.Barriers = len(c.timers), c.feed.watching(), c.held+c.slow.bytes, c.proof.asked
 	s.Leads = c.listeners.leads
-	s.Listeners, s.Unwoken = c.listeners.count(), c.wakeQueue.count+c.dialQueue.count+len(c.listeners.held)
+	s.Listeners, s.Unwoken = c.listeners.count(), c.wakeQueue.count+c.reserve.count+c.dialQueue.count+len(c.listeners.held)
 	if s.Woken > 0 { // the figures of all groups are added up
 		s.WakeRate = int(c.wakeRate.perSecond)
 	}

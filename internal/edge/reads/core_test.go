@@ -17,7 +17,7 @@ const tick = 10 * time.Millisecond
 type world struct {
 	handOver wire.HandOver // unanswered
 
-	t       *testing.T
+	t       testing.TB
 	core    *Core
 	now     time.Duration
 	cluster Cluster
@@ -51,7 +51,7 @@ type link struct {
 	asked   []wire.Fetch
 }
 
-func newWorld(t *testing.T) *world {
+func newWorld(t testing.TB) *world {
 	w := &world{t: t, log: []wire.Record{{}}}
 	w.core = New(Config{Replicas: 3}, w)
 	w.cluster.Replicas = []Replica{{Serves: true, Primary: true}, {Serves: true}, {Serves: true}}
@@ -131,7 +131,12 @@ func (w *world) answer(l *link, f *wire.Fetch) wire.Frame {
 		if m.Full = len(frame)+r.StampedSize() > int(f.Room); m.Full {
 			break
 		}
-		frame = r.AppendStamped(frame)
+		if n := wire.RunLength(w.log[m.Through:m.Head]); l.Feed && n > 0 {
+			frame, _ = wire.AppendRun(frame, w.log[m.Through:][:n])
+			m.Through, m.Count = m.Through+wire.Commit(n-1), m.Count+uint32(n-1)
+		} else {
+			frame = r.AppendStamped(frame)
+		}
 		m.Extended = m.Extended || r.HasExtras()
 		m.Count, m.Full = m.Count+1, len(frame) >= int(f.MaxBytes)
 	}

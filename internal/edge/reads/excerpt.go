@@ -39,7 +39,7 @@ func (s *stem) forgetBacklinks() {
 	if s.subscription == nil || len(s.subscription.records) == 0 {
 		s.backlinks = nil
 	} else {
-		s.backlinks = s.backlinks.from(s.subscription.since + 1)
+		s.backlinks = s.backlinks.from(s.subscription.records[0].commit)
 	}
 }
 
@@ -55,6 +55,19 @@ func (c *Core) excerpt(r *reader) (sub *subscription) {
 	return sub
 }
 
+// find returns and decodes the record that has a commit number, with the list that has its backlinks. That is empty if the stem lacks it.
+func (s *stem) find(commit wire.Commit, r *wire.Record) (record, backlinks) {
+	if run := s.subscription.runWith(commit); run != nil {
+		return run.record(commit, r), run.backlinks
+	}
+	rest := s.subscription.above(commit - 1)
+	if len(rest) == 0 || rest[0].commit != commit {
+		return record{}, nil
+	}
+	_, _ = r.NextStamped(rest[0].bytes) // the feed has checked it
+	return rest[0], s.backlinks
+}
+
 func (c *Core) excerptOf(s *stem, prefix []byte, after wire.Commit) *subscription {
 	commit, bound := c.board.find(s, prefix)
 	if after < bound {
@@ -63,15 +76,12 @@ func (c *Core) excerptOf(s *stem, prefix []byte, after wire.Commit) *subscriptio
 	var own []record
 	for commit > after {
 		var r wire.Record
-		rest := s.subscription.above(commit - 1)
-		previous, linked := s.backlinks.previous(commit, prefix)
-		if !linked || len(rest) == 0 || rest[0].commit != commit {
+		found, links := s.find(commit, &r)
+		previous, linked := links.previous(commit, prefix)
+		if !linked || !bytes.HasPrefix(r.Topic, prefix) { // two prefixes may have one hash
 			return nil
 		}
-		if _, err := r.NextStamped(rest[0].bytes); err != nil || !bytes.HasPrefix(r.Topic, prefix) {
-			return nil // two prefixes have one hash
-		}
-		own, commit = append(own, rest[0]), previous
+		own, commit = append(own, found), previous
 	}
 	slices.Reverse(own)
 	return &subscription{active: true, ended: true, excerpt: true, since: after, records: own}

@@ -48,6 +48,7 @@ type feed struct {
 	unused        []*subscription // may have no reader; oldest first
 	chunks        []chunk         // oldest first
 	bytes         int             // in chunks
+	scratch       runScratch
 }
 
 // watching returns how many prefixes the replica is asked for.
@@ -147,30 +148,22 @@ func (c *Core) fed(m *wire.Delivery, size int) error {
 		c.fail(f.link)
 		return nil
 	}
-	records, err := wire.ExpandRuns(m.Data)
-	if err != nil {
-		return err
-	}
-	if len(records) != len(m.Data) {
-		size = cap(records)
-	}
 	before, belowFloor := f.position, m.Floor > f.floor || f.position < f.floor
 	f.asked, f.position, f.head, f.floor = 0, max(f.position, m.Through), max(f.head, m.Head), max(f.floor, m.Floor)
 	f.views = f.views.add(m)
-	c.stats.FeedBytes += uint64(len(records))
 	if f.behind = m.Full; f.behind && len(f.added) == 0 {
 		c.askFeed() // so the replica reads on while these records are shared out
 	}
-	takers, err := f.shareOut(records, c.noteRecord)
+	shared, err := c.shareOut(m.Data)
 	if err != nil {
 		f.position = before
 		c.restartFeed() // some have taken records beyond its position
 		return err
 	}
+	c.stats.FeedBytes += uint64(shared.expanded)
+	takers := shared.takers
 	if len(takers) > 0 {
-		for _, s := range takers {
-			size += s.fresh * recordOverhead
-		}
+		size += shared.bytes
 		f.chunks, f.bytes = append(f.chunks, chunk{f.position, c.now, size, takers}), f.bytes+size
 	}
 	f.forgetViews()
@@ -187,7 +180,7 @@ func (c *Core) fed(m *wire.Delivery, size int) error {
 		if s.stem != nil {
 			c.weigh(s.stem, s.freshBytes)
 		}
-		s.fresh, s.freshBytes = 0, 0
+		s.freshBytes = 0
 		c.wakeInTurn(s)
 	}
 	if !m.Full {
@@ -202,29 +195,58 @@ func (c *Core) fed(m *wire.Delivery, size int) error {
 	return nil
 }
 
-// shareOut shows each record to note, adds it to the subscriptions that it matches, and returns those.
-func (f *feed) shareOut(data []byte, note func(*wire.Record)) (takers []*subscription, err error) {
+// A sharing is what has become of one answer of the feed.
+type sharing struct {
+	takers   []*subscription
+	bytes    int // that they keep beside the answer
+	expanded int // its size without runs
+}
+
+func (to *sharing) took(s *subscription, bytes int) {
+	if s.freshBytes == 0 {
+		to.takers = append(to.takers, s)
+	}
+	s.freshBytes += bytes
+}
+
+// shareOut gives each record to the subscriptions that it matches.
+func (c *Core) shareOut(data []byte) (to sharing, err error) {
+	var run wire.Run
 	var r wire.Record
 	var kept record
-	take := func(s *subscription) {
-		if s.active {
-			if s.fresh == 0 {
-				takers = append(takers, s)
+	share := func(s *subscription) { c.shareRecord(s, &r, kept, &to) }
+	for rest := data; len(rest) > 0; data = rest {
+		if wire.BeginsWithRun(data) {
+			if rest, err = run.Next(data); err != nil {
+				return to, err
 			}
-			s.records, s.fresh, s.freshBytes = push(s.records, kept), s.fresh+1, s.freshBytes+len(kept.bytes)
+			c.shareRun(&run, &to)
+			to.expanded += run.Count*run.Shared.StampedSize() + len(run.Entries)
+			continue
 		}
-	}
-	for len(data) > 0 {
-		rest, err := r.NextStamped(data)
-		if err != nil {
-			return nil, err
+		if rest, err = r.NextStamped(data); err != nil {
+			return to, err
 		}
-		kept = record{commit: r.Commit, time: r.Time, extended: r.HasExtras(), bytes: data[:len(data)-len(rest)]}
-		note(&r)
-		f.subscriptions.Each(r.Topic, take)
-		data = rest
+		kept = keep(&r, data[:len(data)-len(rest)])
+		c.feed.subscriptions.Each(r.Topic, share)
+		to.expanded += len(kept.bytes)
 	}
-	return takers, nil
+	return to, nil
+}
+
+func keep(r *wire.Record, bytes []byte) record {
+	return record{commit: r.Commit, time: r.Time, extended: r.HasExtras(), bytes: bytes}
+}
+
+func (c *Core) shareRecord(s *subscription, r *wire.Record, kept record, to *sharing) {
+	if !s.active {
+		return
+	}
+	if s.stem != nil {
+		c.noteRecord(s.stem, r)
+	}
+	s.records, to.bytes = push(s.records, kept), to.bytes+recordOverhead
+	to.took(s, len(kept.bytes))
 }
 
 // forgetOld drops the feed's oldest records, down to its limits.

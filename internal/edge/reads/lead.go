@@ -11,7 +11,7 @@ import (
 // Whatever goes wrong, an ordinary wake-up follows. Its other registrations are standbys, which give the lead a start.
 const (
 	// That start is shortStart, or longStart while wake-ups have lately had to wait. The lead's may be waiting too.
-	shortStart, longStart = 100 * time.Millisecond, 2 * LongBacklog
+	shortStart, longStart = 100 * time.Millisecond, time.Second
 	// A record's life counts from the registration, less what two clocks may have drifted since. So that it loses
 	// no more than about a hundredth, a record is brought only if it will last for one part in lifeParts of that time.
 	lifeParts = 8
@@ -98,7 +98,7 @@ func (*lead) Drop() {}
 // Acked implements Sink.
 func (*lead) Acked() uint64 { return 0 }
 
-// A heldWakeUp is a standby's.
+// A heldWakeUp is a standby's, or one in the reserve.
 type heldWakeUp struct {
 	listener *registered
 	flow     uint64

@@ -75,12 +75,15 @@ type registered struct {
 	reliable, quiet bool
 	standby         bool
 	rival           bool // see rivals.go
-	owed            bool // its news waits in listeners.held, or else in Core.wakeQueue or Core.dialQueue
+	owed            bool // its news waits in listeners.held, or in the Core's reserve, wakeQueue or dialQueue
 	dials           bool // it must connect for the first record that it is owed
+	ahead           bool // its gateway's other edges keep that wake-up in their reserves
+	unconfirmed     bool // see kept.go
+	wokenFrom       source
 }
 
 type listeners struct {
-	byPrefix map[string]*registered
+	byPrefix byPrefix
 	byReader map[uint64]*registered // the newest
 	timers   listenerTimers         // has them all
 	held     fifo[heldWakeUp]
@@ -103,6 +106,9 @@ func (c *Core) Listen(now time.Duration, r *Registration, waker Waker) {
 		s, refusal = c.stemFor(r.Prefix, r.Stem), wire.Refused
 	}
 	replaced, known := ls.makeWay(r)
+	if replaced != nil {
+		c.answered(replaced, false)
+	}
 	if s == nil || !known && ls.count() >= maxListeners {
 		if waker.Tell(wire.News{Result: refusal}); replaced != nil {
 			ls.remove(replaced)
@@ -155,9 +161,9 @@ func (c *Core) answerListener(l *registered) {
 	}
 }
 
-// wakeListeners queues wake-ups for those who wait for a record of exactly this prefix.
-func (c *Core) wakeListeners(s *stem, prefix []byte, r *wire.Record) {
-	for l, place := c.listeners.byPrefix[string(prefix)], 0; l != nil; place++ {
+// wakeListeners queues wake-ups for those who wait for a record of exactly one prefix, given the first of them.
+func (c *Core) wakeListeners(s *stem, first *registered, r *wire.Record) {
+	for l, place := first, 0; l != nil; place++ {
 		next := l.next
 		if l.stem == s && l.after < r.Commit {
 			if l.owed && place >= maxOwnListeners {
@@ -173,28 +179,36 @@ func (c *Core) wakeListeners(s *stem, prefix []byte, r *wire.Record) {
 }
 
 func (c *Core) oweWakeUp(l *registered, news wire.News, flow uint64, dials bool) {
+	broadcast := news.Seen && !l.standby && c.isBroadcast(flow)
 	if !l.owed {
-		l.round, l.dials = 0, dials
+		l.round, l.dials, l.ahead = 0, dials, broadcast && !dials && l.rank() == 0
 	}
-	if !l.standby {
-		c.queueFor(l.dials).add(flow, l, &l.round)
-	} else {
+	switch {
+	case l.standby:
 		c.listeners.held.push(heldWakeUp{l, flow, c.now})
+	case !broadcast || l.dials || l.rank() == 0:
+		c.queueFor(l.dials).add(flow, l, &l.round)
+	case !l.owed:
+		c.reserve.add(heldWakeUp{l, flow, c.now})
 	}
 	l.news, l.owed = news, true
 }
 
 // wakeIfOwed implements sleeping.
-func (l *registered) wakeIfOwed(c *Core) bool {
+func (l *registered) wakeIfOwed(c *Core) bool { return c.wakeFrom(fromQueue, l) }
+
+// wakeFrom wakes a listener whose turn it is, and reports whether it was still owed that.
+func (c *Core) wakeFrom(from source, l *registered) bool {
+	if l.owed && l.news.Seen && !l.dials {
+		l.wokenFrom = from
+	}
 	switch {
 	case !l.owed:
 		return false
 	case c.bring(l):
-	case l.stem != nil && l.reliable && l.wakeUps < keptWakeUps:
-		c.stats.Woken++
-		l.news.Registered, l.after, l.wakeUps, l.owed = true, l.news.Newest, l.wakeUps+1, false
-		c.listeners.endLead(l)
-		l.waker.Tell(l.news)
+		c.answered(l, true)
+	case c.mayKeep(l):
+		c.wakeAndKeep(l)
 	default:
 		c.wakeListener(l, l.news)
 	}
@@ -212,7 +226,10 @@ func (c *Core) wakeListener(l *registered, news wire.News) {
 }
 
 func (c *Core) repeatNews(l *registered) {
-	l.owed = false
+	if l.unconfirmed {
+		c.listeners.stopWaiting(l)
+	}
+	l.owed, l.unconfirmed = false, false
 	if l.waker.Tell(l.news); l.copies >= unheardCopies && l.news.Seen && c.now < l.ends {
 		c.waitAgain(l)
 	}
@@ -251,8 +268,8 @@ func (c *Core) tendListeners(revoked []uint64) {
 
 // add returns the listener for a registration: the one that it replaces, or a new one.
 func (ls *listeners) add(fresh registered, replaced *registered) (l *registered) {
-	if ls.byPrefix == nil {
-		ls.byPrefix, ls.byReader = map[string]*registered{}, map[uint64]*registered{}
+	if ls.byReader == nil {
+		ls.byReader = map[uint64]*registered{}
 	}
 	if l = replaced; l == nil {
 		l = new(fresh)
@@ -270,10 +287,9 @@ func (ls *listeners) add(fresh registered, replaced *registered) (l *registered)
 
 // wait has a listener woken by the records of its prefix.
 func (ls *listeners) wait(l *registered) {
-	if l.next = ls.byPrefix[l.prefix]; l.next != nil {
+	if l.next = ls.byPrefix.swap(l.prefix, l); l.next != nil {
 		l.next.previous = l
 	}
-	ls.byPrefix[l.prefix] = l
 	l.stem.listeners++
 }
 
@@ -284,7 +300,7 @@ func (ls *listeners) silence(l *registered) {
 	if l.rival {
 		ls.rivals--
 	}
-	l.owed, l.rival, l.repeatAt = false, false, 0
+	l.owed, l.unconfirmed, l.rival, l.repeatAt = false, false, false, 0
 }
 
 func (ls *listeners) stopWaiting(l *registered) {
@@ -293,10 +309,8 @@ func (ls *listeners) stopWaiting(l *registered) {
 		return
 	case l.previous != nil:
 		l.previous.next = l.next
-	case l.next != nil:
-		ls.byPrefix[l.prefix] = l.next
 	default:
-		delete(ls.byPrefix, l.prefix)
+		ls.byPrefix.swap(l.prefix, l.next)
 	}
 	if l.next != nil {
 		l.next.previous = l.previous
@@ -323,7 +337,7 @@ func (ls *listeners) remove(l *registered) {
 
 // of returns the listeners that wait under a stem.
 func (ls *listeners) of(s *stem) (found []*registered) {
-	for l := ls.byPrefix[s.prefix]; l != nil; l = l.next {
+	for l := ls.byPrefix.get([]byte(s.prefix)); l != nil; l = l.next {
 		if l.stem == s {
 			found = append(found, l)
 		}

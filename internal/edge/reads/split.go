@@ -35,9 +35,9 @@ func (c *Core) wakeDivided() {
 	c.board.mu.Lock()
 	c.board.groups = c.groups
 	c.board.mu.Unlock()
-	for prefix := range c.listeners.byPrefix {
-		for isDivided(c.groups, []byte(prefix)) && c.listeners.byPrefix[prefix] != nil {
-			c.wakeListener(c.listeners.byPrefix[prefix], wire.News{Result: wire.OK})
+	for i, firsts := 0, c.listeners.byPrefix.firsts; i < len(firsts); i++ {
+		for firsts[i] != nil && isDivided(c.groups, []byte(firsts[i].prefix)) {
+			c.wakeListener(firsts[i], wire.News{Result: wire.OK})
 		}
 	}
 }

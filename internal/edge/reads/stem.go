@@ -185,16 +185,14 @@ func (c *Core) weigh(s *stem, bytes int) {
 	}
 }
 
-// noteRecord puts a record on the board, and wakes the listeners of its prefixes. It runs before subscriptions get the record.
-func (c *Core) noteRecord(r *wire.Record) {
-	c.stems.watched.Each(r.Topic, func(s *stem) {
-		for prefix := range s.prefixesOf(r.Topic) {
-			c.wakeListeners(s, prefix, r)
-			if previous := c.board.note(prefix, r.Commit); len(prefix) > len(s.prefix) {
-				s.backlinks = push(s.backlinks, backlink{r.Commit, previous, uint8(len(prefix))})
-			}
+// noteRecord puts a stem's record on the board, and wakes the listeners of its prefixes.
+func (c *Core) noteRecord(s *stem, r *wire.Record) {
+	for prefix := range s.prefixesOf(r.Topic) {
+		c.wakeListeners(s, c.listeners.byPrefix.get(prefix), r)
+		if previous := c.board.note(prefix, r.Commit); len(prefix) > len(s.prefix) {
+			s.backlinks = push(s.backlinks, backlink{r.Commit, previous, uint8(len(prefix))})
 		}
-	})
+	}
 }
 
 // prefixesOf yields the prefixes of a topic under the stem that a gateway may follow.

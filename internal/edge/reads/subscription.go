@@ -24,15 +24,17 @@ type subscription struct {
 	active  bool
 	since   wire.Commit
 	records []record
+	runs    []*keptRun // of a stem, in order; none is after since
 	readers []*reader
 	stem    *stem // that it is watched for, or nil
 	excerpt bool  // it is one reader's copy of part of a stem, and the feed adds nothing to it
 
-	fresh, freshBytes int // from the answer being shared out
-	used              time.Duration
-	listed            bool // in feed.unused
-	banned            bool // it is too heavy for the feed, and only keeps its place
-	ended             bool
+	freshBytes int // from the answer being shared out
+	used       time.Duration
+	listed     bool // in feed.unused
+	banned     bool // it is too heavy for the feed, and only keeps its place
+	ended      bool
+	keepsRun   bool // the one being shared out
 }
 
 type record struct {
@@ -49,15 +51,21 @@ func (s *subscription) above(commit wire.Commit) []record {
 }
 
 func (s *subscription) forget(through wire.Commit) {
+	s.forgetRuns(through)
 	rest := s.above(through)
 	if gone := s.records[:len(s.records)-len(rest)]; len(gone) > 0 {
-		s.since = gone[len(gone)-1].commit
+		s.since = max(s.since, gone[len(gone)-1].commit)
 		clear(gone)
 	}
 	s.records = rest
 	if len(rest) == 0 {
 		s.records = nil
 	}
+}
+
+// isRead reports whether it has a reader, or has had one that is probably about to ask again.
+func (s *subscription) isRead(now time.Duration) bool {
+	return len(s.readers) > 0 || s.used != 0 && now-s.used < linger
 }
 
 // subscribed reports whether the feed has all that follows a reader's position.
@@ -250,7 +258,7 @@ func (c *Core) deactivate(s *subscription) (readers []*reader) {
 	if s.active && f.link.ID != 0 {
 		f.removed = append(f.removed, s.prefix)
 	}
-	s.active, s.records = false, nil
+	s.active, s.records, s.runs = false, nil, nil
 	if s.stem != nil {
 		c.endStem(s.stem, s.banned)
 	}

@@ -1,6 +1,8 @@
 package reads
 
 import (
+	"iter"
+	"maps"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -9,10 +11,10 @@ import (
 )
 
 const (
-	// LongBacklog is how long the wake-ups that wait may take before the parts of fleet commands wait.
-	LongBacklog = 500 * time.Millisecond
-	// RefusingBacklog is the same for separate writes. Those are refused, which slows their senders for seconds.
-	RefusingBacklog = 2 * LongBacklog
+	// LongBacklog is how long the wake-ups that wait may take before senders are put off.
+	LongBacklog = 1500 * time.Millisecond
+	// Of the time for which the feed has been behind, up to mostFeedLag counts as backlog. A feed that is down must stop no sender.
+	mostFeedLag = LongBacklog / 4
 	// A wake-up is needless once another edge has woken its gateway, and then takes no time. So a slow edge's queue moves as fast
 	// as the others'. The share of such wake-ups is a mean of about the last shareOver, and counts up to mostNeedless.
 	shareOver, mostNeedless = 512, 0.9
@@ -33,7 +35,7 @@ type Backlog struct {
 
 // PutsOff reports whether the backlog is long, and has wake-ups for a credential's writes.
 func (b *Backlog) PutsOff(credential []byte) bool {
-	return b.Takes >= RefusingBacklog && b.Flows[FlowOf(credential, nil)] > 0
+	return b.Takes >= LongBacklog && b.Flows[FlowOf(credential, nil)] > 0
 }
 
 // Wait returns the most that a further wake-up of a flow would wait, as long as no other flow begins.
@@ -100,6 +102,13 @@ func (q *wakeQueue) add(key uint64, s sleeping, due *round) {
 	q.count++
 }
 
+func (q *wakeQueue) length(key uint64) int {
+	if f := q.flows[key]; f != nil {
+		return len(f.waiting)
+	}
+	return 0
+}
+
 // next takes the wake-up whose turn it is. There must be one.
 func (q *wakeQueue) next() sleeping {
 	for {
@@ -138,13 +147,21 @@ func (c *Core) sendWakeUps() {
 // sendWakeUp reports whether a queue could have a turn.
 func (c *Core) sendWakeUp(dials bool) bool {
 	q := c.queueFor(dials)
+	if line, from := c.reserveDue(); line != nil && !dials {
+		if !c.wakeRate.allowsIfNeeded(c.now, q.count > 0 || ranks*c.uses[from] >= 1) {
+			return false
+		}
+		c.wakeFromReserve(line, from)
+		return true
+	}
 	if q.count == 0 || dials && !c.dialRate.allows(c.now) || !c.wakeRate.allows(c.now) {
 		return false
 	}
 	needless := 1.0
 	if q.next().wakeIfOwed(c) {
-		c.wakeRate.credit, needless = c.wakeRate.credit-1, 0
+		c.wakeRate.credit, needless = c.wakeRate.credit-c.uses.cost(fromQueue), 0
 		c.dialRate.credit -= float64(wire.Flag(dials, 1))
+		c.passOver()
 	}
 	q.needless += (needless - q.needless) / shareOver
 	return true
@@ -160,16 +177,24 @@ func (c *Core) queueFor(dials bool) *wakeQueue {
 // Backlog describes the wake-ups that wait, but for those in dialQueue, which delay no others. The host gives it to the edge's own core after each Tick.
 func (c *Core) Backlog() Backlog {
 	b := Backlog{Rate: c.wakeRate.perSecond / (1 - min(c.wakeQueue.needless, mostNeedless))}
-	b.Takes = time.Duration(float64(c.wakeQueue.count) / b.Rate * float64(time.Second))
-	if c.stems.watched.Len() > 0 { // what the feed has yet to bring waits too, but a feed that is down must stop no sender
-		b.Takes += min(c.now-c.stems.currentAt, LongBacklog*3/4)
+	// One of three equal edges comes first at a third of its gateways. One that does so half as often is left behind, and delays nobody.
+	weight := min(max(0, 2*ranks*c.uses[fromQueue]-1), 1)
+	needed := c.uses[fromOldest] * (1 + c.uses[fromOldest]) / 2 // half of the reserve is needed only where two edges fail
+	waiting := func(queued, reserved int) float64 {
+		return weight*float64(queued) + needed*float64(reserved)
+	}
+	b.Takes = time.Duration(waiting(c.wakeQueue.count, c.reserve.count) / b.Rate * float64(time.Second))
+	if c.stems.watched.Len() > 0 { // what the feed has yet to bring waits too
+		b.Takes += min(c.now-c.stems.currentAt, mostFeedLag)
 		b.Watching = true
 	}
 	if b.Takes >= LongBacklog/8 {
 		b.Flows = make(map[uint64]int, len(c.wakeQueue.flows))
-		for key, f := range c.wakeQueue.flows {
-			if len(f.waiting) > 0 {
-				b.Flows[key] = len(f.waiting)
+		for _, keys := range []iter.Seq[uint64]{maps.Keys(c.wakeQueue.flows), maps.Keys(c.reserve.flows)} {
+			for key := range keys {
+				if count := int(waiting(c.wakeQueue.length(key), c.reserve.flows[key])); count > 0 {
+					b.Flows[key] = count
+				}
 			}
 		}
 	}
@@ -179,6 +204,12 @@ func (c *Core) Backlog() Backlog {
 type fifo[T any] []T
 
 func (f *fifo[T]) push(item T) { *f = push(*f, item) }
+
+func (f *fifo[T]) popLast() (item T) {
+	last := len(*f) - 1
+	item, (*f)[last], *f = (*f)[last], item, (*f)[:last]
+	return item
+}
 
 func (f *fifo[T]) pop() (item T) {
 	item, (*f)[0], *f = (*f)[0], item, (*f)[1:]

@@ -134,7 +134,7 @@ func TestAFleetThatSharesAPrefixIsWokenOnceForManyRecords(t *testing.T) {
 	for range 3 {
 		w.write("commands/all/shed", 10)
 	}
-	if w.pass(time.Second / 2); woken(fleet) != len(fleet) || w.core.Stats().Woken != uint64(len(fleet)) {
+	if w.pass(time.Second); woken(fleet) != len(fleet) || w.core.Stats().Woken != uint64(len(fleet)) {
 		t.Errorf("%d are woken: %+v", woken(fleet), w.core.Stats())
 	}
 }

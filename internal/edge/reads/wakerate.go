@@ -6,31 +6,34 @@ import "time"
 // delays the others, and every write. So the excess waits asleep (wakequeue.go), and wake-ups leave at a rate that keeps the
 // edge's trips to the primary about as short as they are without them. Those wait for the same processors, links and disks.
 const (
-	// firstWakeRate, in wake-ups a second, takes about half a processor. The rate falls no lower than one part in leastRatePart of it.
-	firstWakeRate, leastRatePart = 8000, 4
+	// The rates are in wake-ups a second. The first takes about half a processor.
+	firstWakeRate, leastWakeRate = 5000, 2000
 	// The rate's worth of wakeBurst may leave at once.
 	wakeBurst = 25 * time.Millisecond
 	// The trips of each rateReview change the rate once.
 	rateReview = 50 * time.Millisecond
-	// A trip is late if it takes tripSlack more than usual, and half as long again. It is prompt within promptShare of that slack.
-	tripSlack, promptShare = 25 * time.Millisecond, 0.5
+	// A trip is late if it takes tripSlack more than usual, and half as long again, and also the time of ownQueue wake-ups.
+	// So of the edges that share a busy primary, the quickest give way first.
+	tripSlack, ownQueue = 15 * time.Millisecond, 70
 	// Between sites and on shared machines, trips vary by themselves. So the slack grows by jitterParts of that, up to a usual trip.
 	jitterParts = 6
+	// At an idle primary a barrier waits for no disk, and at a busy one it does. Permits show how long that takes, up to slowDisk.
+	slowDisk = 25 * time.Millisecond
 	// What is usual is a mean over about so many reviews.
 	usualReviews = 8
-	// Gateways answer only after a round trip, so trips show the rate of up to echoReviews ago. Late ones in two
-	// reviews in a row cut the rate to rateCut of that. One alone only brakes, since a disk may have paused.
+	// Gateways answer only after a round trip, so trips show the rate of up to echoReviews ago. A late one only brakes, since a machine may have
+	// paused. Two in a row have met a queue, and cut the rate to rateCut of that.
 	echoReviews, rateCut = 4, 0.9
 	// A full interface, which trips may not show, counts as this lateness.
 	fullLateness = 1.5
 	// Trips that are still late after braking for drainTime have another cause.
 	drainTime = time.Second
-	// Each review with prompt trips lets the rate grow by growthStep more than the last, up to mostGrowth. Others allow wary growth.
-	growthStep, mostGrowth, waryGrowth = 0.004, 0.12, 0.01
+	// Each review without a queue lets the rate grow by growthStep more than the last, up to mostGrowth. A short queue takes its part of the slack off that.
+	growthStep, mostGrowth = 0.004, 0.07
 	// It rises by at most mostRise, since the higher it is, the more an excess costs others.
 	mostRise = 2500
 	// For limitKnown after a cut, the rate is near the cluster's limit, and grows by at most laterGrowth.
-	limitKnown, laterGrowth = 3 * time.Second, 0.03
+	limitKnown, laterGrowth = 3 * time.Second, 0.025
 	// While no wake-up waits, each review takes the rate by one part in idleParts back to the first.
 	idleParts = 64
 )
@@ -50,6 +53,7 @@ type wakeRate struct {
 	fullUntil         time.Duration // see Core.InterfaceFull
 	onTimeAt          time.Duration
 	limited           bool          // a wake-up has waited since the last review
+	short             bool          // and was likely to be needed
 	limitedAt         time.Duration // when one last did, or 0
 }
 
@@ -62,17 +66,20 @@ func newWakeRate(most float64) wakeRate {
 	return w
 }
 
-func (w *wakeRate) least() float64 { return w.first / leastRatePart }
+func (w *wakeRate) least() float64 { return w.first * leastWakeRate / firstWakeRate }
 
 // allows reports whether another wake-up may leave.
-func (w *wakeRate) allows(now time.Duration) bool {
+func (w *wakeRate) allows(now time.Duration) bool { return w.allowsIfNeeded(now, true) }
+
+// allowsIfNeeded is allows, but only a wake-up that is likely to be needed is a reason for a higher rate.
+func (w *wakeRate) allowsIfNeeded(now time.Duration, needed bool) bool {
 	if now > w.creditedAt {
 		braked := max(w.least(), w.perSecond/max(1, w.lateness)) // which lets what has queued up drain
 		w.credit = min(w.credit+braked*(now-w.creditedAt).Seconds(), 1+braked*wakeBurst.Seconds())
 		w.creditedAt = now
 	}
 	if w.credit < 1 {
-		w.limited, w.limitedAt = true, now
+		w.limited, w.short, w.limitedAt = true, w.short || needed, now
 	}
 	return w.credit >= 1
 }
@@ -86,30 +93,43 @@ func (w *wakeRate) review(now time.Duration) {
 	if now < w.reviewAt {
 		return
 	}
-	wasLate, jitter := w.lateness > 1, max(w.barriers.jitter, w.permits.jitter)
-	if !wasLate {
+	if w.lateness <= 1 {
 		w.onTimeAt = now
 	}
-	blameless := !w.limited || now-w.onTimeAt > drainTime
-	w.lateness = max(w.barriers.review(now, blameless, jitter), w.permits.review(now, blameless, jitter))
-	if now < w.fullUntil {
-		w.lateness = max(w.lateness, fullLateness)
+	blameless, slack := !w.limited || now-w.onTimeAt > drainTime, w.slack()
+	barriers, permits := w.barriers.review(now, blameless, slack), w.permits.review(now, blameless, slack)
+	if w.permits.last != 0 {
+		less := min(max(0, w.permits.usual-w.barriers.usual), slowDisk)
+		barriers = delay{barriers.last - less, barriers.lasting - less}
 	}
+	last, queue := max(barriers.last, permits.last), max(barriers.lasting, permits.lasting)
+	if now < w.fullUntil {
+		full := time.Duration(fullLateness * float64(slack))
+		if last = max(last, full); w.lateness > 1 {
+			queue = max(queue, full)
+		}
+	}
+	w.lateness = float64(last) / float64(slack)
 	switch {
 	case !w.limited:
 		w.perSecond, w.growth = w.perSecond+(w.first-w.perSecond)/idleParts, min(w.growth+growthStep, mostGrowth)
-	case w.lateness <= 1:
-		if w.growth = min(w.growth+growthStep, mostGrowth); w.lateness > promptShare {
-			w.growth = min(w.growth, waryGrowth)
-		} else if w.cutAt != 0 && now-w.cutAt < limitKnown {
+	case queue <= slack && w.short && now >= w.fullUntil:
+		if w.growth = min(w.growth+growthStep, mostGrowth); w.cutAt != 0 && now-w.cutAt < limitKnown {
 			w.growth = min(w.growth, laterGrowth)
 		}
-		w.perSecond = min(w.perSecond+min(w.perSecond*w.growth, mostRise), w.most)
-	case wasLate && now-w.cutAt >= echoReviews*rateReview:
+		room := min(1, 1-float64(queue)/float64(slack))
+		w.perSecond = min(w.perSecond+room*min(w.perSecond*w.growth, mostRise), w.most)
+	case queue > slack && now-w.cutAt >= echoReviews*rateReview:
 		w.perSecond, w.growth, w.cutAt = max(w.least(), min(w.perSecond, w.past[0])*rateCut), 0, now
 	}
 	copy(w.past[:], w.past[1:])
-	w.past[echoReviews-1], w.reviewAt, w.limited = w.perSecond, now+rateReview, false
+	w.past[echoReviews-1], w.reviewAt, w.limited, w.short = w.perSecond, now+rateReview, false, false
+}
+
+// slack returns by how much a trip may take longer than usual.
+func (w *wakeRate) slack() time.Duration {
+	usual, own := w.barriers.usual, time.Duration(ownQueue/max(w.perSecond, leastWakeRate)*float64(time.Second))
+	return max(tripSlack, usual/2) + min(jitterParts*w.barriers.jitter, usual) + own
 }
 
 // InterfaceFull reports that the edge's replies have had to wait for its network interface.
@@ -119,7 +139,8 @@ func (c *Core) InterfaceFull(now time.Duration) { c.wakeRate.fullUntil = now + r
 type trips struct {
 	// usual is their mean while wake-ups are blameless, and jitter their mean distance from that. recent is a quicker mean of all.
 	usual, jitter, recent time.Duration
-	reviews               int // that have had a trip, up to usualReviews
+	last, before          time.Duration // the means of the last two reviews that have had one
+	reviews               int           // that have had a trip, up to usualReviews
 
 	underWay bool
 	began    time.Duration
@@ -133,16 +154,24 @@ func (t *trips) end(now time.Duration) {
 	t.underWay, t.sum, t.count = false, t.sum+now-t.began, t.count+1
 }
 
-// review returns the lateness of the trips since the last one.
-func (t *trips) review(now time.Duration, blameless bool, jitter time.Duration) (lateness float64) {
-	took, slack := t.sum/time.Duration(max(1, t.count)), max(tripSlack, t.usual/2)+min(jitterParts*jitter, t.usual)
+func (t *trips) mean() time.Duration { return t.sum / time.Duration(t.count) }
+
+// A delay is by how much trips have taken longer than usual: the last, and both it and the one before.
+type delay struct{ last, lasting time.Duration }
+
+// review counts the trips since the last review as one.
+func (t *trips) review(now time.Duration, blameless bool, slack time.Duration) delay {
 	if t.count > 0 {
-		t.learn(took, slack, blameless)
+		t.before, t.last, t.sum, t.count = t.last, t.mean(), 0, 0
+		t.learn(t.last, slack, blameless)
+	} else if !t.underWay {
+		t.before, t.last = 0, 0
 	}
-	if t.sum, t.count = 0, 0; t.underWay && t.usual != 0 {
-		took = max(took, now-t.began)
+	var soFar time.Duration
+	if t.underWay && t.usual != 0 {
+		soFar = now - t.began
 	}
-	return float64(took-t.usual) / float64(slack)
+	return delay{max(t.last, soFar) - t.usual, min(t.last, max(t.before, soFar)) - t.usual}
 }
 
 // learn gets used to shorter trips. If wake-ups are blameless it gets used to longer ones too, as after the primary has moved to another site.

@@ -214,7 +214,7 @@ func (c *crowd) replied(i uint32, echoed uint8, datagram []byte) {
 		if r.due == 0 && news.Seen && !news.Registered && news.MayBeQuiet {
 			a.wokenAt[kind] = c.x.clock.Now()
 		}
-		if r.due = 0; news.Seen && !news.Registered && a.requests[collecting].due == 0 {
+		if r.due = 0; news.Seen && (!news.Registered || news.Newest > e.place.After) && a.requests[collecting].due == 0 {
 			e.edge = e.edges[kind]
 		}
 		a.newest, a.lapsed[kind], e.lead.short[kind] = max(a.newest, news.Newest), a.lapsed[kind] || !news.Registered, news.Short
