@@ -18,6 +18,9 @@ const (
 	longestCommandSilence = time.Minute
 	// commandPause precedes a repeat.
 	commandPause = 100 * time.Millisecond
+	// An edge puts parts off by its own listeners, and may be the only slow one. So a
+	// commander leaves an edge that has held a part back, and answered fewer than briskAnswers meanwhile.
+	briskAnswers = 8
 )
 
 var errCommandLater = errors.New("the cluster said to retry later: it is overloaded, or its disks are full")
@@ -39,9 +42,10 @@ type commandLink struct {
 	ctx     context.Context // ends with the connection
 	cancel  context.CancelFunc
 	frames  chan []byte
-	waiting map[uint64]chan *wire.FleetAnswer // by token; guarded by the caller, as are heard and spoke
+	waiting map[uint64]chan *wire.FleetAnswer // by token; guarded by the caller, as is all that follows
 	heard   time.Time
 	spoke   time.Time // with a frame of any kind
+	served  int       // requests that were not told to retry
 }
 
 // ask implements commanding.Asker.
@@ -75,11 +79,15 @@ func (l *commandCaller) try(ctx context.Context, m wire.FleetRequest) (a *wire.F
 	}
 	l.token++
 	link, patience, pulse := l.current, max(l.patience, l.pulse, commandSilence), max(l.pulse, commandSilence)
+	served := link.served
 	m.Token, link.waiting[l.token] = l.token, answers
 	l.mu.Unlock()
 	a = link.exchange(ctx, m.Append(nil), answers, patience, pulse)
 	l.mu.Lock()
 	delete(link.waiting, m.Token)
+	if putOff := a != nil && a.Result == wire.RetryLater && string(a.Data) == wire.WhyPutOff; putOff && link.served-served < briskAnswers {
+		link.leave()
+	}
 	return a, l.edges.trouble, nil
 }
 
@@ -102,6 +110,14 @@ func (l *commandCaller) close() {
 		l.current.cancel()
 	}
 	l.current, l.err = nil, ErrClosed
+}
+
+// leave has the next request go to another edge, if there is one. The caller is locked.
+func (k *commandLink) leave() {
+	if l := k.caller; l.current == k && len(l.edges.addrs) > 1 {
+		l.current = nil
+		k.cancel()
+	}
 }
 
 func (k *commandLink) turnTo(addr string) {
@@ -186,6 +202,7 @@ func (k *commandLink) Frame(frame []byte) {
 		defer k.caller.mu.Unlock()
 		k.heard, k.caller.patience, k.caller.pulse = time.Now(), 0, 0
 		k.caller.edges.succeeded()
+		k.served += int(wire.Flag(a.Result != wire.RetryLater, 1))
 		if answers := k.waiting[a.Token]; answers != nil {
 			answers <- a
 			delete(k.waiting, a.Token)
