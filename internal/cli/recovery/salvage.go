@@ -48,7 +48,7 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 	data := cmd.Flags().String("data", "", "that replica's data `folder` (default the one under --dir)")
 	out := cmd.Flags().String("out", "", "the new cluster's `folder`")
 	replace := cmd.Flags().Bool("replace-parent", false, "state that the new cluster replaces the old, which then stops if it comes back")
-	noSplit := cmd.Flags().Bool("without-split", false, "go on although a split of this group was under way, and nothing shows whether it has happened")
+	noSplit := cmd.Flags().Bool("without-split", false, "state that no split of this group has happened which this folder lacks, though one was under way or another group is down")
 	budget := placement.AddBudgetFlag(cmd, "the new replicas' disk budget (default the largest that the old ones are known to have had)")
 	olderAuthority, revoked := addOlderAuthorityFlag(cmd), addRevocationsFlags(cmd)
 	return cli.OnCluster(cli.Alone(cmd), func(ctx context.Context, op *cli.Operator, args []string) error {
@@ -156,6 +156,17 @@ func splitsKnown(ctx context.Context, op *cli.Operator, own admin.Overview) (kno
 	return known
 }
 
+// endDoubtOfSplits is called once every group has answered, with what group 0 knows. Edges that are made later need not wait for them all.
+func endDoubtOfSplits(c config.Cluster, first admin.Splits) error {
+	if len(c.Unasked) == 0 {
+		return nil
+	} else if turn := first.Turn; turn != nil && len(first.Splits) == len(c.Splits) && slices.Contains(c.Unasked, c.History(turn.Parent)) {
+		return config.LostPlanError(turn.Parent)
+	}
+	c.Unasked = nil
+	return c.Save()
+}
+
 func followSeats(op *cli.Operator, survivor salvage.Survivor) {
 	for _, place := range survivor.FollowSeats(&op.Cluster) {
 		op.Warn(fmt.Errorf("%s has been rebuilt on a spare, and its host is now %s", op.Cluster.ReplicaName(place), config.Host(op.Cluster.Replicas[place].Peer)))
@@ -195,6 +206,10 @@ func salvageGroup(ctx context.Context, op *cli.Operator, survivor salvage.Surviv
 		fmt.Fprintf(w, "Stop the group's old replicas, copy its %d new folders to their hosts, and start them all. %s holds the data.\n",
 			op.Cluster.SizeOf(group), op.Cluster.ReplicaDir(survivor.Place))
 		fmt.Fprintln(w, "Then copy each edge's new node.toml to its host, and restart the edges one at a time.")
+		if report.Unasked {
+			fmt.Fprintln(w, "Another group is down, and may know of a split that this data lacks. So the edges use this group only once every other runs: start or salvage those too.")
+			fmt.Fprintln(w, "If that must wait, and no split of this group is newer than this folder, salvage again with --without-split.")
+		}
 		fmt.Fprintln(w, "Last, run: harrowgate restore finish")
 	})
 	if err != nil {

@@ -1,6 +1,7 @@
 package edgeserver
 
 import (
+	"cmp"
 	"fmt"
 	"reflect"
 	"slices"
@@ -30,6 +31,7 @@ func (s *server) groupStatus(index int) GroupStatus {
 	status.Stats, status.datagrams = h.Core.Stats(now), s.datagrams.Status(index)
 	err := h.Core.Uplink.Ready(now)
 	h.Unlock()
+	err = cmp.Or(s.links()[index].Doubt(), err)
 	if replaced := s.links()[index].CheckHistory(); replaced != nil {
 		err = fmt.Errorf("%w; give this edge the node.toml that the salvage wrote, and restart it", replaced)
 	}

@@ -39,7 +39,7 @@ func (s *server) newPart(cfg config.Edge, index int, newHub func(edge.Config, *s
 	}
 	p.hub = newHub(core, log)
 	if p.links, err = links.New(p.hub, cfg, &s.hosts, s.options.Dial); err == nil {
-		p.links.Groups, p.links.Splits, p.links.Salvaged = s.links, s.splits.learn, s.salvaged
+		p.links.Groups, p.links.Splits, p.links.Salvaged, p.links.Doubts = s.links, s.splits.learn, s.salvaged, s.splits.doubts
 		p.links.KeepRevocations(s.kept.add)
 	}
 	return p, err
@@ -86,10 +86,15 @@ func (s *server) takesAnnouncement(conn *tls.Conn, socket *accept.Socket) bool {
 		return false
 	}
 	from, err := pki.PeerIdentity(state)
-	if err != nil || from.Role != pki.RoleReplica || from.Group.Index >= len(s.links()) {
+	switch known := s.links(); {
+	case err != nil || from.Role != pki.RoleReplica || from.Group.Index >= len(known) && len(s.config.Unasked) == 0:
 		return false // the door refuses it
+	case from.Group.Index < len(known):
+		err = known[from.Group.Index].Announced(conn, from)
+	default:
+		err = s.splits.meetChild(conn, from)
 	}
-	if err := s.links()[from.Group.Index].Announced(conn, from); err != nil {
+	if err != nil {
 		s.hub.Sparse.Warn("refused a replica's word on where its group is", "replica", from.Name, "error", err)
 	}
 	_ = socket.Close()

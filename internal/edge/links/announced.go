@@ -57,5 +57,19 @@ func (s *Links) Announced(conn *tls.Conn, from pki.Identity) error {
 	return err
 }
 
+// AskSplits takes the same connection from a replica of a group that the edge does not know, and returns what that replica knows of splits.
+func AskSplits(conn *tls.Conn) (m wire.Splits, _ error) {
+	limited := conn.SetDeadline(time.Now().Add(dialTimeout))
+	_, err := conn.Write(wire.AppendEmpty(nil, wire.TypeSplits))
+	var frame wire.Frame
+	for err = errors.Join(limited, err); err == nil; {
+		if frame, err = wire.ReadFrame(conn, frame, wire.MaxFrame); err == nil && frame.Type() == wire.TypeSplits {
+			err = m.Decode(frame.Body())
+			break
+		}
+	}
+	return m, err
+}
+
 // Moves returns what the edge has heard of the moves of the replicas that serve the group.
 func (s *Links) Moves() []config.Residence { return s.current.Load().book.Moves() }

@@ -133,6 +133,14 @@ type Splitting struct {
 	Split
 }
 
+// A LostPlanError is a salvaged group whose split group 0 has allowed, while nothing shows whether it has happened.
+type LostPlanError int
+
+func (group LostPlanError) Error() string {
+	return fmt.Sprintf("a split of group %d was under way that its salvage did not know of. Start that split's new replicas, or restart one. "+
+		`If it has not happened, or they are lost too, run "harrowgate split %[1]d --call-off"`, int(group))
+}
+
 // HasForks reports whether the file tells of any resize or split, and so may well be out of date.
 func (c Cluster) HasForks() bool { return len(c.Resized) > 0 || c.Splitting != nil }
 
@@ -150,13 +158,14 @@ func (c Cluster) AfterSplitting() Cluster {
 type keptSplits struct {
 	Cluster ID `json:"cluster"`
 	GroupMap
+	Asked []ID `json:"asked,omitempty"`
 }
 
 func (e Edge) splitsFile() string { return filepath.Join(e.Dir, "splits.json") }
 
 // KeepSplits saves the splits that e has, for WithKeptSplits.
 func (e Edge) KeepSplits() error {
-	return WriteSummed(e.splitsFile(), keptSplits{e.Cluster, e.GroupMap()})
+	return WriteSummed(e.splitsFile(), keptSplits{e.Cluster, e.GroupMap(), e.Asked})
 }
 
 // WithKeptSplits returns e with the splits that it had heard of when it last ran. If that file is lost, it hears of them again from their parents.
@@ -165,5 +174,6 @@ func (e Edge) WithKeptSplits() Edge {
 	if _, err := ReadSummed(e.splitsFile(), &kept); err != nil || kept.Cluster != e.Cluster || kept.Validate() != nil {
 		return e
 	}
+	e.Asked = kept.Asked
 	return e.WithSplits(kept.GroupMap)
 }

@@ -72,6 +72,8 @@ type Report struct {
 	ForeignNames []string `json:"foreign_names,omitempty"`
 	// SplitCalledOff says that a split of the group was planned, and that nothing showed it to have happened.
 	SplitCalledOff bool `json:"split_called_off,omitempty"`
+	// Unasked says that another group did not answer, so the edges will use this one only once they have heard from all.
+	Unasked bool `json:"awaits_other_groups,omitempty"`
 	// BeforeSplit says that the group came from a split, and that its data ends before that.
 	BeforeSplit bool `json:"before_split,omitempty"`
 	// SwitchedTo is the successor's format, if that is later than the survivor's.
@@ -298,6 +300,8 @@ func RunGroup(c *config.Cluster, survivor Survivor, names []broker.Name, current
 		return report, err
 	}
 	from.lags, from.split = survivor.Lags, survivor.splitInDoubt(*c)
+	// Any group that has not answered may know of a split, or have its plan.
+	from.unasked = len(survivor.Lags) < c.GroupCount()-1 && !survivor.NoSplit
 	from.place, from.data, from.seen[group.Index], from.leave = survivor.Place, survivor.Data, survivor.Seen, survivor.Leave
 	if from.blocked, err = readBlocklists(from.replicaFolders(), survivor.Revoked); err != nil {
 		return report, err
@@ -320,12 +324,12 @@ func RunGroup(c *config.Cluster, survivor Survivor, names []broker.Name, current
 		owing := OweHolds(*c, Restored{Group: group.Index, Report: report})
 		return errors.Join(owing, from.writeBlocklists(*c, &report), report.writeWills(*c, salvaged.Index)) // the replicas keep their folders
 	}
-	err = folders.RemakeGroup(c, group.Index, fill)
+	err = folders.RemakeGroup(c, group.Index, from.unasked, fill)
 	if lineup, later := errors.AsType[laterLineupError](err); later {
 		*c = c.Renumbered(group.Index, int(lineup)+1)
-		err = folders.RemakeGroup(c, group.Index, fill)
+		err = folders.RemakeGroup(c, group.Index, from.unasked, fill)
 	}
-	if report.NamesUnknown = !current; err == nil {
+	if report.NamesUnknown, report.Unasked = !current, from.unasked; err == nil {
 		err = folders.Adopt(c, survivor.Listeners)
 	}
 	return report, err
@@ -343,6 +347,7 @@ type source struct {
 	leave    func(Trace)    // tells the Witnesses
 	lags     Lags           // of the nodes that will go on running
 	split    splitInDoubt
+	unasked  bool // see config.Cluster.Unasked, which no edge of format 7 understands
 	replace  bool // it is no rehearsal
 	trial    bool // no client will use the successor, so later ones need not know of it
 }
@@ -388,7 +393,7 @@ func (s source) fill(successor, recorder config.Cluster, amend func(*Seam)) (rep
 func (s source) seam(successor, recorder config.Cluster, group int, told registry.RegisterMark) (seam Seam, found Report, err error) {
 	seam = Seam{
 		ID: successor.History(group), Group: group, Lineup: vsr.Lineup(successor.Lineup(group).Number), Replicas: successor.SizeOf(group),
-		Facts: s.rememberedFacts(), Map: successor.Map(), Random: rand.Uint64, Now: time.Now().Add(-s.lags.ahead()), Unchecked: len(s.lags) == 0,
+		Facts: s.rememberedFacts(), Map: successor.Map(), Random: rand.Uint64, Now: time.Now().Add(-s.lags.ahead()), Unchecked: len(s.lags) == 0 || s.unasked,
 	}
 	if seam.Revocations, err = registry.Of(recorder).Revocations(); err != nil {
 		return seam, found, err

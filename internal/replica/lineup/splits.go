@@ -129,8 +129,9 @@ func (s *Splits) Newborn(lineups *State) int {
 }
 
 // Frame returns what edges are told. Its map is nil if there is nothing to tell.
+// Group 0 also tells of another group's turn, since that group may have gone back in time to before its plan.
 func (s *Splits) Frame(lineups *State) wire.Splits {
-	if s.hasOwnTurn() {
+	if s.Turn != nil {
 		return wire.Splits{Map: s.Turn, Planned: true, Given: uint16(lineups.Given)}
 	}
 	return wire.Splits{Map: s.Map, Given: uint16(lineups.Given)}

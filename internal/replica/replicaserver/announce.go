@@ -3,6 +3,7 @@ package replicaserver
 import (
 	"context"
 	"errors"
+	"io"
 	"slices"
 	"sync"
 	"time"
@@ -93,8 +94,22 @@ func (s *server) tellEdge(ctx context.Context, address string, own wire.Lineup) 
 	book, _ := s.book.Encode()
 	_, sent := conn.Write(s.salvaged.AppendNews(wire.AppendBook(own.Append(nil), book), new(int)))
 	echo, err := wire.ReadFrame(conn, nil, wire.MaxClientFrame)
-	if err == nil && echo.Type() != wire.TypeLineup {
+	if err == nil && echo.Type() == wire.TypeSplits {
+		err = errors.Join(errUnknownToEdge, s.tellOfSplits(conn))
+	} else if err == nil && echo.Type() != wire.TypeLineup {
 		err = wire.ErrMalformed
 	}
 	return errors.Join(limited, sent, err)
+}
+
+var errUnknownToEdge = errors.New("the edge has yet to hear of this group")
+
+// tellOfSplits answers an edge that does not know the replica's group, whose parent may have gone back in time to before the split.
+func (s *server) tellOfSplits(conn io.Writer) error {
+	var m wire.Splits
+	if s.enter(func() { m.Map = s.node.Splits().Map }); m.Map == nil {
+		return nil
+	}
+	_, err := conn.Write(m.Append(nil))
+	return err
 }

@@ -1,0 +1,86 @@
+package groups
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// Doubts keeps an edge from a group that was salvaged while another was down. Such a group may lack one of its splits. It would then
+// take the moved gateways' writes, and readers would pass the records that only the child has. An edge that knows of the split
+// lets neither happen. So it waits until every other group's primary has told it of their splits, and while group 0 has a plan for that group.
+// It does no I/O, and is safe for concurrent use.
+type Doubts struct {
+	listed int
+	count  func() int
+	ended  func(group int)
+
+	mu        sync.Mutex
+	doubted   []int
+	primaries map[int]wire.Splits // by group
+}
+
+// NewDoubts takes the doubted groups, and how many the edge starts with. count says how many it has now, and ended is called once for each doubt that ends.
+func NewDoubts(doubted []int, listed int, count func() int, ended func(group int)) *Doubts {
+	return &Doubts{listed: listed, count: count, ended: ended, doubted: doubted, primaries: map[int]wire.Splits{}}
+}
+
+// HearPrimary takes what a group's primary has last said of splits. The edge has acted on that already.
+func (d *Doubts) HearPrimary(group int, m wire.Splits) {
+	d.mu.Lock()
+	d.primaries[group] = m
+	var ended []int
+	d.doubted = slices.DeleteFunc(d.doubted, func(salvaged int) bool {
+		over := d.reason(salvaged) == nil
+		if over {
+			ended = append(ended, salvaged)
+		}
+		return over
+	})
+	d.mu.Unlock()
+	for _, salvaged := range ended {
+		d.ended(salvaged)
+	}
+}
+
+// Doubt says why the edge must not use a group yet.
+func (d *Doubts) Doubt(group int) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !slices.Contains(d.doubted, group) {
+		return nil
+	} else if err := d.reason(group); err != nil {
+		return err
+	}
+	return errors.New("this edge has just heard of a split") // the next primary's word ends the doubt
+}
+
+func (d *Doubts) reason(salvaged int) error {
+	for group := range d.listed {
+		if _, heard := d.primaries[group]; !heard && group != salvaged {
+			return fmt.Errorf("group %d may know of a split that this group's salvage lacks; start or salvage that group", group)
+		}
+	}
+	if first := d.primaries[0]; first.Planned && salvaged != 0 {
+		if plan := first.Map.SplitOf(d.count()); plan != nil && plan.Parent == salvaged {
+			return config.LostPlanError(salvaged)
+		}
+	}
+	return nil
+}
+
+// CheckLost fails unless a group's log has never given out a lineup's number. One that it has called off must not pass for a child that it has forgotten.
+func (d *Doubts) CheckLost(parent, lineup int) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if m, heard := d.primaries[parent]; !heard {
+		return fmt.Errorf("its parent, group %d, has yet to have a primary", parent)
+	} else if lineup <= int(m.Given) {
+		return fmt.Errorf("group %d has called its split off", parent)
+	}
+	return nil
+}
