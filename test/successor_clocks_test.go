@@ -2,6 +2,7 @@ package test
 
 import (
 	"errors"
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/salvage"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/clock"
 )
 
 // A rebuild on a spare revokes the replica's name by the cluster's date, which the operator's clock need not have reached.
@@ -139,4 +141,34 @@ func TestASalvageWithAClockThatIsTwoDaysFastMakesValidCertificates(t *testing.T)
 		err = errors.New("the new replicas refuse each other until tomorrow")
 	}
 	knownbug.Expect(t, err)
+}
+
+// New certificates are what the replicas' first error suggests.
+func TestASalvageWithAClockThatIsThreeDaysFastExpiresNoCommandAfterARenewal(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1, Dir: t.TempDir()})
+	valve := c.valve()
+	c.send(c.client("control", 1), commandFor("valid", 30*time.Minute))
+	c.store("later", 1) // which shows that the command was committed
+	c.agree()
+	c.must(c.Close())
+	run := func(ahead time.Duration) *cluster {
+		out := filepath.Join(t.TempDir(), "next")
+		var err error
+		withFastClock(t, ahead, func() { _, _, err = salvage.Run(c.Config, salvage.Survivor{Data: c.Replicas[0].Data}, out, true) })
+		c.must(err)
+		(&cluster{&local.Cluster{Dir: out}, t}).command(argv("renew"))
+		return c.launchSuccessor(out)
+	}
+	fast := run(72 * time.Hour)
+	fast.eventually("status says why the cluster does not start", func() error {
+		said, err := fast.tryCommand("status")
+		return mentions(fmt.Sprint(said, err), listOf("waiting commands would expire"))
+	})
+	time.Sleep(2 * clock.Patience) // for which every first primary waits
+	fast.commandFails(argv("status"), "waiting commands would expire")
+	fast.must(fast.Close())
+	valve.cluster = run(0)
+	valve.ready()
+	valve.command(argv("restore finish --deliver-commands --without-names --timeout 50s"))
+	valve.expectRead(valve.listen(), `by="go" [valid]`)
 }

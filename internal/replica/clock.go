@@ -102,11 +102,15 @@ type DateStatus struct {
 	Off time.Duration // this machine's wall clock less the cluster's date
 	// Step is the date's last jump since the node started, or else its last fall in the entries that the node has applied, or 0. It was Ago.
 	Step, Ago time.Duration
+	SeamAhead time.Duration // see clock.Keeper.SeamAhead
 }
 
 // DateStatus returns it.
 func (n *Node) DateStatus() DateStatus {
 	s := DateStatus{Off: n.config.Wall().Sub(n.Date())}
+	if n.applied.dates.last == time.Duration(n.vsr.Head().Clock)*time.Millisecond-n.applied.timing.Lead { // or else the lead is not the last entry's
+		s.SeamAhead = n.clock.SeamAhead()
+	}
 	if step, ago := n.clock.LastStep(); step != 0 {
 		s.Step, s.Ago = step, ago
 	} else if f, now := n.applied.dates.fall, n.clock.Now().Clock; f.by != 0 && now != 0 {

@@ -219,6 +219,9 @@ func Warnings(op *cli.Operator, o Report) (warnings []string) {
 		if r.Clock.Wrong() {
 			warnings = append(warnings, fmt.Sprintf("the clock of %s is %s", o.ReplicaName(r.Index), r.Clock.Describe()))
 		}
+		if seam := r.Clock.DescribeSeam(); seam != "" {
+			warnings = append(warnings, fmt.Sprintf("%s does not start the group: %s", o.ReplicaName(r.Index), seam))
+		}
 		if step := r.Clock.DescribeStep(); step != "" && !stepped {
 			warnings, stepped = append(warnings, step), true
 		}

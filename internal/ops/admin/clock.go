@@ -20,6 +20,8 @@ type Clock struct {
 	// StepMS is the date's last jump that this replica knows of, which was StepAgeMS ago.
 	StepMS    int64 `json:"step_ms,omitempty"`
 	StepAgeMS int64 `json:"step_age_ms,omitempty"`
+	// SeamAheadMS is how long the group waits for the date that its restore or salvage has given it.
+	SeamAheadMS int64 `json:"restore_ahead_ms,omitempty"`
 }
 
 // Wrong reports whether the clock needs setting.
@@ -44,6 +46,15 @@ func (c Clock) DescribeStep() string {
 	}
 	return fmt.Sprintf("most replicas' clocks were set %v %s, %v ago; records have the dates that those clocks gave",
 		step.Abs().Round(time.Second), way, millis(c.StepAgeMS).Round(time.Second))
+}
+
+// DescribeSeam says why a restored or salvaged group waits, or returns nothing.
+func (c Clock) DescribeSeam() string {
+	if c.SeamAheadMS == 0 {
+		return ""
+	}
+	return fmt.Sprintf("the machine that restored or salvaged it was days ahead of the replicas' clocks, so waiting commands would expire up to %v early; "+
+		"set the clocks that are wrong, and if that machine's was, run its command again on the old data", millis(c.SeamAheadMS).Round(time.Minute))
 }
 
 func millis(ms int64) time.Duration { return time.Duration(ms) * time.Millisecond }

@@ -21,9 +21,6 @@ import (
 // commandsPerEntry keeps each entry of a seam quick to apply.
 const commandsPerEntry = 1024
 
-// longestJump is the most of a wire.ClockJump that seams make. The rest is still longer than any deadline.
-const longestJump = 48 * time.Hour
-
 // A Seam is what a successor's log adds to the survivor's.
 type Seam struct {
 	ID, Parent  config.ID // of the group's new history, and of the one that it goes on from
@@ -96,7 +93,7 @@ func (s Seam) firstClock(head vsr.Header, timing broker.Timing) uint64 {
 	if !wire.Format(head.Format).Has(rule.SeamBeginsJump) {
 		return end
 	}
-	room := uint64(max(0, longestJump-wire.BegunJump(timing.Skipped)).Milliseconds())
+	room := uint64(max(0, wire.LongestBegunJump-wire.BegunJump(timing.Skipped)).Milliseconds())
 	return max(head.Clock+1, end-min(end, room)) // later than the survivor, so that a restore of its last time ends before the seam
 }
 

@@ -2,12 +2,10 @@ package salvage
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
@@ -85,7 +83,7 @@ func TestEverySuccessorOfALogHasTheSameClock(t *testing.T) {
 	}
 }
 
-// firstCount returns that of a lone replica which starts on a log at a time.
+// firstCount returns that of a lone replica which starts on a log at a time. It is zero if that replica does not lead.
 func firstCount(head vsr.Header, timing broker.Timing, now time.Time) clock.Count {
 	var elapsed time.Duration
 	k := clock.New(clock.Config{
@@ -94,7 +92,7 @@ func firstCount(head vsr.Header, timing broker.Timing, now time.Time) clock.Coun
 			return clock.Log{Count: clock.CountOf(wire.Clock{Millis: head.Clock, Skipped: uint64(timing.Skipped.Milliseconds())}), Lead: timing.Lead}
 		},
 	})
-	for ; !k.Lead(true, true); k.Tick() {
+	for ; !k.Lead(true, true) && elapsed < 2*clock.Patience; k.Tick() {
 		elapsed += 10 * time.Millisecond
 	}
 	return k.Now()
@@ -123,16 +121,34 @@ func TestAFastClockEndsNoExpiryInASeamOfFormat7(t *testing.T) {
 	}
 }
 
-// The command sees the same as with a right clock and data that is three days old.
+// The command sees the same as with a right clock and data that is three days old. The replicas do not.
 func TestAClockThatIsThreeDaysFastEndsNoExpiry(t *testing.T) {
-	state, head := survivorOf(wire.Format8)
-	expiry := state.ExpiryClock()
-	for _, e := range (Seam{Now: lost.Add(72 * time.Hour), Unchecked: true}).entries(head, 1000, state.Timing(), nil) {
-		state.Apply(e, nil)
+	const day = 24 * time.Hour
+	for _, age := range []time.Duration{0, day, 25 * day} {
+		for _, ahead := range []time.Duration{0, day, 3 * day, 400 * day} {
+			for seams := range 3 { // before the fast one, which never ran
+				state, head := survivorOf(wire.Format8)
+				now := lost.Add(age)
+				for _, shown := range append(slices.Repeat([]time.Time{now}, seams), now.Add(ahead)) {
+					for _, e := range (Seam{Now: shown, Unchecked: true}).entries(head, 1000, state.Timing(), nil) {
+						state.Apply(e, nil)
+						head = e.Header
+					}
+				}
+				count, waited := firstCountAfter(head, state.Timing(), now, time.Hour)
+				if early := count.Clock - count.Skipped - time.Duration(now.Add(waited).UnixNano()); early > time.Second || ahead == 0 && waited > 0 {
+					t.Errorf("age %v, error %v, after %d seams: the primary waits %v, and ends expiries %v early", age, ahead, seams, waited, early)
+				}
+			}
+		}
 	}
-	var shown error
-	if added := state.ExpiryClock() - expiry; added > 1 {
-		shown = fmt.Errorf("the seam adds %d ms to the expiry clock", added)
+}
+
+// firstCountAfter is firstCount for a replica that may have to wait. It is started again, a step later each time.
+func firstCountAfter(head vsr.Header, timing broker.Timing, now time.Time, step time.Duration) (count clock.Count, waited time.Duration) {
+	for ; ; waited += step {
+		if count = firstCount(head, timing, now.Add(waited)); count.Clock != 0 {
+			return count, waited
+		}
 	}
-	knownbug.Expect(t, shown)
 }

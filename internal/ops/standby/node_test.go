@@ -1,14 +1,17 @@
 package standby
 
 import (
+	"encoding/gob"
 	"errors"
 	"math"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -52,6 +55,27 @@ func TestAFailingNodeIsNotTakenToBePromoted(t *testing.T) {
 		askAll(t.Context(), time.Minute, []*Node{n}, pathStanding, func(*Node) any { return inquiry{} })
 		if server.Close(); n.Promoted != promoted || (n.Error == "") != promoted {
 			t.Errorf("after the status %d, promoted is %v, and the error %q", code, n.Promoted, n.Error)
+		}
+	}
+}
+
+func TestAPromotionIsRefusedOnAMachineThatIsADayAheadOfMostReplicas(t *testing.T) {
+	const day = 24 * time.Hour
+	for _, tc := range []struct {
+		behind  [3]time.Duration // each replica's clock
+		refused bool
+	}{{[3]time.Duration{day, day, 0}, true}, {[3]time.Duration{day, time.Hour, 0}, false}, {[3]time.Duration{-day, -day, -day}, false}} {
+		c := &Cluster{folder: config.Cluster{Dir: t.TempDir(), Replicas: make([]config.ReplicaAddresses, 3)}}
+		for _, behind := range tc.behind {
+			server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				_ = gob.NewEncoder(w).Encode(Standing{Date: time.Now().Add(-behind), Newest: wire.LatestFormat})
+			}))
+			defer server.Close()
+			c.Nodes = append(c.Nodes, &Node{isReplica: true, remotes: []remote{{server.Listener.Addr().String(), server.Client()}}})
+		}
+		// These replicas have no data, so a promotion that gets past the clocks fails for that.
+		if _, err := c.Promote(t.Context(), config.Cluster{}, true); err == nil || strings.Contains(err.Error(), "this machine's clock is") != tc.refused {
+			t.Errorf("with replicas that are %v behind: %v", tc.behind, err)
 		}
 	}
 }

@@ -12,6 +12,9 @@ const (
 	MaxGrace = time.Second
 	// ClockJump is added to the cluster's clock when no node has kept counting it, and so ends every earlier deadline.
 	ClockJump = 10 * 24 * time.Hour
+	// LongestBegunJump is the most of a ClockJump that seams make. The rest is still longer than any deadline.
+	// The seam of an older survivor is dated so long before the time of the machine that makes it.
+	LongestBegunJump = 48 * time.Hour
 	// LastJump, in the year 2200, is when the clock stops jumping, so that clients can still count it in nanoseconds.
 	// That takes over 6,000 jumps. No deadline is accepted from then on.
 	LastJump = 7_258_118_400_000

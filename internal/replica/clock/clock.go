@@ -170,7 +170,7 @@ func (k *Keeper) Lead(elected, hasServed bool) bool {
 	now, log := k.config.Elapsed(), k.config.Log()
 	k.tickDate(now) // a primary keeps its date, so that must come from the log's last lead
 	walls := k.median(now, true)
-	if !k.known && k.waited < Patience && walls.high-walls.low > broker.LeadTolerance {
+	if !k.known && k.waited < Patience && walls.high-walls.low > broker.LeadTolerance || hasServed && k.SeamAhead() > 0 {
 		return false
 	}
 	// A count has lost time if its machine was frozen, and the wall clocks may have been set. Nobody can tell which is wrong.
@@ -189,6 +189,17 @@ func (k *Keeper) Lead(elected, hasServed bool) bool {
 	}
 	k.origin = max(k.origin, log.Clock-now)
 	return true
+}
+
+// SeamAhead returns how far the wall clocks have yet to go to the date of the seam that the log ends with, if the machine
+// that made the seam gave it that date. Only the replicas can tell that this machine was fast. No primary may begin
+// meanwhile, since the expiry clock never falls, and would end every expiry before that date.
+func (k *Keeper) SeamAhead() time.Duration {
+	now, log := k.config.Elapsed(), k.config.Log()
+	if wire.BegunJump(log.Skipped) < wire.LongestBegunJump {
+		return 0
+	}
+	return max(0, log.Clock-log.Lead-now-k.median(now, true).high)
 }
 
 // Logged says that an entry which was stamped since Lead has been committed.

@@ -49,13 +49,16 @@ func (s *server) watchClocks(ctx context.Context) {
 			s.clocks.count.Store(origin)
 			status = s.node.DateStatus()
 		})
-		now := admin.Clock{OffMS: status.Off.Milliseconds(), StepMS: status.Step.Milliseconds(), StepAgeMS: status.Ago.Milliseconds()}
+		now := admin.Clock{OffMS: status.Off.Milliseconds(), StepMS: status.Step.Milliseconds(), StepAgeMS: status.Ago.Milliseconds(), SeamAheadMS: status.SeamAhead.Milliseconds()}
 		s.clocks.status.Store(&now)
 		if now.Wrong() && !last.Wrong() {
 			s.warn("this machine's clock differs from the cluster's date", "ahead_by", status.Off.Round(time.Millisecond))
 		}
 		if now.StepMS != last.StepMS {
 			s.log.Warn("most replicas' clocks were set, and the cluster's date has followed them", "ahead_by", status.Step.Round(time.Millisecond))
+		}
+		if now.SeamAheadMS != 0 && last.SeamAheadMS == 0 {
+			s.log.Warn("the group cannot start", "reason", now.DescribeSeam())
 		}
 		last = now
 	})

@@ -22,6 +22,8 @@ var unitBugs = map[bug][]string{
 		"lab/sim", "TestTheClockOfASalvagesMachine"),
 	{"history: a successor's clock is ahead by its survivor's age", keeperFile, " - wire.BegunJump(log.Skipped)", ""}: unitTest(
 		"lab/sim", "TestTheClockOfASalvagesMachine"),
+	{"history: a primary begins before the date of its seam", keeperFile, " || hasServed && k.SeamAhead() > 0", ""}: unitTest(
+		"ops/salvage", "TestAClockThatIsThreeDaysFast"),
 	{"history: a successor's first start skips its survivor's age again", "internal/ops/salvage/gap.go", "if by <= broker.LeadTolerance {", "if true {"}: unitTest(
 		"lab/sim", "TestTheClockOfASalvagesMachine"),
 	{"history: two restores of one copy draw the same packet ids", "internal/proto/wire/mqttoutbox.go", "+spread%lostDraws", ""}: unitTest(
