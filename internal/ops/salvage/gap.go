@@ -154,7 +154,7 @@ func following(head vsr.Header, skipped wire.Commit, numbers int, buf []byte) vs
 	}, buf)
 }
 
-// entries returns those that follow the survivor's last. The first skips so many commit numbers,
+// entries returns those that follow the survivor's last. The first skips at least so many commit numbers,
 // and begins the history. A successor is at least in format 5, and in the one that its names, its map, its patch and its clock need.
 func (s Seam) entries(head vsr.Header, skip wire.Commit, timing broker.Timing, revocations []registry.Revocation) []vsr.Entry {
 	var entries []vsr.Entry
@@ -174,7 +174,12 @@ func (s Seam) entries(head vsr.Header, skip wire.Commit, timing broker.Timing, r
 		e := following(head, skipped, numbers, buf)
 		entries, head = append(entries, e), e.Header
 	}
-	add(skip, 1, broker.AppendBeginHistory(make([]byte, vsr.HeaderSize), s.ID, s.Parent, s.shared))
+	if buf := make([]byte, vsr.HeaderSize); wire.Format(head.Format).Has(rule.MQTTIDsByHistory) {
+		ids := s.packetIDs()
+		add(skip+(ids-head.Last-skip)%wire.MQTTLostDraws, 1, broker.AppendBeginHistorySkipping(buf, s.ID, s.Parent, s.shared, uint16(ids)))
+	} else {
+		add(skip, 1, broker.AppendBeginHistory(buf, s.ID, s.Parent, s.shared))
+	}
 	head.View = max(head.View, s.Lineup.FirstView())
 	for _, earlier := range s.Earlier {
 		add(0, 1, broker.AppendBranch(make([]byte, vsr.HeaderSize), wire.Commit(earlier.First), wire.Commit(earlier.Shared)))

@@ -87,8 +87,8 @@ func (m *MQTTOutbox) Revise(by *MQTTOutbox) {
 // End drops all that ends with the session.
 func (m *MQTTOutbox) End() { *m = MQTTOutbox{Drawn: m.Drawn, Habits: m.Habits} }
 
-// lostDraws is how many packet ids a session is taken to have drawn in a history that is lost.
-const lostDraws = 1 << 14
+// MQTTLostDraws is how many packet ids a session is taken to have drawn in a history that is lost.
+const MQTTLostDraws = 1 << 14
 
 // Doubt gives up the packet ids that may have been used in a history that is lost. It changes no slice.
 // The count skips up to as many again by a number that varies with the new history, since another may have gone on from the same copy.
@@ -96,7 +96,7 @@ func (m *MQTTOutbox) Doubt(spread uint64) {
 	if m.Drawn == 0 {
 		return
 	}
-	m.Drawn, m.Spare, m.Repeated, m.Outgoing = m.Drawn+lostDraws+spread%lostDraws, nil, true, slices.Clone(m.Outgoing)
+	m.Drawn, m.Spare, m.Repeated, m.Outgoing = m.Drawn+MQTTLostDraws+spread%MQTTLostDraws, nil, true, slices.Clone(m.Outgoing)
 	for i := range m.Outgoing {
 		m.Outgoing[i].Repeated = true
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"corvale.example/harrowgate/internal/proto/rule"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/lineage"
 )
@@ -13,7 +14,7 @@ import (
 // A group goes back in time only by an operator's command, which begins a new history in its log.
 // The state here is what the log has been told of that. All of these commands need format 5.
 const (
-	kindBeginHistory  = wire.KindBroker + 40 + iota // | id 16 | parent 16 | shared 8 |
+	kindBeginHistory  = wire.KindBroker + 40 + iota // | id 16 | parent 16 | shared 8 |, and from format 8 on perhaps | packet ids 2 |
 	kindRemakeName                                  // the owner's key and name; | shares 2 | name length 1 | name | prefix |
 	kindFinishRestore                               // | began 8 | cancel 1 | wire.Prefixes of reports |
 	kindPutBack                                     // | shared 8 | seen 8 |
@@ -28,6 +29,11 @@ func (b *Broker) Lineage() Lineage { return b.lineage.Summary() }
 // It forgets every session and receipt, since those cannot show what ran in the part of the parent's log that is lost.
 func AppendBeginHistory(dst []byte, id, parent [16]byte, shared wire.Commit) []byte {
 	return (&wire.Command{Kind: kindBeginHistory, Body: wire.AppendU64(slices.Concat(id[:], parent[:]), shared)}).Append(dst)
+}
+
+// AppendBeginHistorySkipping is AppendBeginHistory for format 8. It says how many further MQTT packet ids each session skips, which is otherwise a hash of the id.
+func AppendBeginHistorySkipping(dst []byte, id, parent [16]byte, shared wire.Commit, packetIDs uint16) []byte {
+	return (&wire.Command{Kind: kindBeginHistory, Body: le.AppendUint16(wire.AppendU64(slices.Concat(id[:], parent[:]), shared), packetIDs)}).Append(dst)
 }
 
 // AppendFinishRestore appends the command that lets the history which began at a commit number release records.
@@ -52,8 +58,13 @@ func (b *Broker) historyCommand() (err error) {
 	cmd := &b.entry.Command
 	name, remakes := decodeRemake(cmd)
 	switch c := wire.NewCursor(cmd.Body); {
-	case cmd.Kind == kindBeginHistory && c.Len() == 40 && b.lineage.MayBeginHistory():
-		b.beginHistory([16]byte(cmd.Body), [16]byte(cmd.Body[16:]), wire.Commit(le.Uint64(cmd.Body[32:])))
+	case cmd.Kind == kindBeginHistory && (c.Len() == 40 || c.Len() == 42 && b.entry.Format.Has(rule.MQTTIDsByHistory)) && b.lineage.MayBeginHistory():
+		id, parent, shared := c.ID(), c.ID(), c.Commit()
+		packetIDs := xxh3.Hash(id[:])
+		if c.Len() > 0 {
+			packetIDs = uint64(c.U16())
+		}
+		b.beginHistory(id, parent, shared, packetIDs)
 	case remakes:
 		err = b.topicLog.Remake(name)
 	case cmd.Kind == kindFinishRestore && c.Len() >= 9 && c.Len() <= 9+wire.MaxReportsSize:
@@ -73,12 +84,12 @@ func (b *Broker) historyCommand() (err error) {
 	return err
 }
 
-func (b *Broker) beginHistory(id, parent [16]byte, shared wire.Commit) {
+func (b *Broker) beginHistory(id, parent [16]byte, shared wire.Commit, packetIDs uint64) {
 	shared = b.lineage.BeginHistory(id, parent, shared, func(yield func(lineage.LastWrite) bool) {
 		b.Topics("")(func(t Topic) bool { return yield(lineage.LastWrite{Topic: t.Name, Commit: t.Last}) })
 	})
 	b.fates.Salvage(shared)
 	b.table.Disown(b.entry.At)
-	b.mqtt.Disown(b.entry.Format, b.entry.At, xxh3.Hash(id[:]))
+	b.mqtt.Disown(b.entry.Format, b.entry.At, packetIDs)
 	_ = b.lineups.CallOff(b.lineups.Given) // it fails if none is planned
 }

@@ -30,7 +30,7 @@ func TestACredentialsCountOfPacketIDsOutlastsItsMQTTSessions(t *testing.T) {
 	}
 }
 
-// Some two of so many histories meet by chance. Two that knew of each other need never.
+// Some two of so many histories meet by chance, if neither knows of the other.
 func TestNoTwoRestoresOfOneCopyDrawTheSamePacketID(t *testing.T) {
 	var shown error
 	counts := map[uint64]bool{}
@@ -69,5 +69,17 @@ func TestAfterFormat7HistoriesOfOneCopyDrawDifferentPacketIDs(t *testing.T) {
 		if len(counts) != want {
 			t.Errorf("in format %d the histories go on from %v, want %d counts", format, counts, want)
 		}
+	}
+}
+
+func TestASeamSaysHowManyFurtherPacketIDsAreSkipped(t *testing.T) {
+	p := mqttPrimary(4)
+	p.head.Format = uint8(wire.Format8)
+	e := p.dial(t, "billing", persistent).log(wire.Registered)
+	e.run(e.next(wire.MQTTCommand{Sends: true, MQTTOutbox: wire.MQTTOutbox{Revision: 1, Drawn: 500}}), wire.OK, 0)
+	p.head.Last += 1000
+	p.commitEntry(AppendBeginHistorySkipping(nil, [16]byte{2}, [16]byte{1}, p.entry.Commit, 3000))
+	if drawn := p.dial(t, "billing", persistent).log(wire.Registered).Drawn; drawn != 500+wire.MQTTLostDraws+3000 {
+		t.Errorf("the count goes from 500 to %d", drawn)
 	}
 }

@@ -22,11 +22,13 @@ var unitBugs = map[bug][]string{
 		"lab/sim", "TestTheClockOfASalvagesMachine"),
 	{"history: a successor's clock is ahead by its survivor's age", keeperFile, " - wire.BegunJump(log.Skipped)", ""}: unitTest(
 		"lab/sim", "TestTheClockOfASalvagesMachine"),
+	{"history: a restore ignores the packet ids of those that it knows", "internal/ops/salvage/packetids.go", "if skip-other < apart && other-skip < apart {", "if false {"}: unitTest(
+		"ops/salvage", "TestRestoresThatKnowOfEachOther"),
 	{"history: a primary begins before the date of its seam", keeperFile, " || hasServed && k.SeamAhead() > 0", ""}: unitTest(
 		"ops/salvage", "TestAClockThatIsThreeDaysFast"),
 	{"history: a successor's first start skips its survivor's age again", "internal/ops/salvage/gap.go", "if by <= broker.LeadTolerance {", "if true {"}: unitTest(
 		"lab/sim", "TestTheClockOfASalvagesMachine"),
-	{"history: two restores of one copy draw the same packet ids", "internal/proto/wire/mqttoutbox.go", "+spread%lostDraws", ""}: unitTest(
+	{"history: two restores of one copy draw the same packet ids", "internal/proto/wire/mqttoutbox.go", "+spread%MQTTLostDraws", ""}: unitTest(
 		"replica/broker", "TestAfterFormat7HistoriesOfOneCopy"),
 	{"move: a source keeps nothing for a copy", moveSource, "s.lend(mover, &r, &a)", "_ = s.lend"}: unitTest(
 		"lab/sim", "TestAMoveEndsThoughItsGroup"),
