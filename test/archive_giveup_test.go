@@ -489,14 +489,12 @@ func TestAGiveUpTakesNoEntriesOfAGrandparentForLost(t *testing.T) {
 	end := a.background("backup", "--follow", "--keep", "1h", "--to", second)
 	a.eventually("the archive is on", func() error { _, err := a.tryCommand("retention", "--archive", a.to); return err })
 	a.command(argv("consume meters/ --name billing --timeout 50s"))
-	var early uint64       // the commits through this one are in objects that stay
-	for round := range 4 { // so that a volume has several objects
-		if a.write(8); round == 0 {
-			early = a.primaryOf(0).Commit
-		}
+	for range 4 { // so that a volume has several objects
+		a.write(8)
 		a.awaitBackup(second)
 	}
 	var lost vsr.Op
+	var chain int // of the grandparent
 	a.eventually("a volume is archived that the second backup has in several objects", func() error {
 		a.write(archiveMeters)
 		list, _, err := a.Groups[0].Volumes(a.ctx())
@@ -509,7 +507,7 @@ func TestAGiveUpTakesNoEntriesOfAGrandparentForLost(t *testing.T) {
 			for _, file := range files {
 				name, _ := filepath.Rel(second, file)
 				if p, _ := catalog.ParsePiece(name); p.Prefix == catalog.LogPrefix && p.Group == 0 && v.First < p.First && p.First <= v.Last && v.Last <= p.Last {
-					lost = v.Last
+					lost, chain = v.Last, p.Chain
 					return nil
 				}
 			}
@@ -530,18 +528,17 @@ func TestAGiveUpTakesNoEntriesOfAGrandparentForLost(t *testing.T) {
 	})
 	a.must(end(syscall.SIGTERM), a.endBackup(syscall.SIGTERM), os.RemoveAll(a.to))
 	hidePiecesOf(a.cluster, second, lost)
+	// The backup stores the log again for each new history that it meets, and may have got to that. Only the grandparent's copy is to be left.
+	files, err := filepath.Glob(filepath.Join(second, "*/*/*/*"))
+	a.must(err)
+	for _, file := range files {
+		name, _ := filepath.Rel(second, file)
+		if p, is := catalog.ParsePiece(name); is && p.Group == 0 && p.Chain > chain && p.First <= lost {
+			a.must(os.Remove(file))
+		}
+	}
 	a.emptyCaches()
-	said, err := a.tryCommand("archive", "give-up", "--from", second, "--gone", a.to, "--force", "--timeout", "50s")
-	if err != nil {
-		a.must(mentions(said+err.Error(), listOf("nothing shows which entries")))
-		return
-	}
-	// Now and then the command can tell that the volume's other objects are this log's. It must then keep them.
-	_, span, _ := strings.Cut(said, "Group 0 has LOST its records after commit ")
-	number, _, _ := strings.Cut(span, " ")
-	if after, err := strconv.ParseUint(number, 10, 64); err != nil || after < early || strings.Contains(span, "Group 0 has LOST") {
-		t.Errorf("commits through %d are intact, and some are given up:\n%s", early, said)
-	}
+	a.commandFails([]string{"archive", "give-up", "--from", second, "--gone", a.to, "--force", "--timeout", "50s"}, "nothing was given up", "nothing shows which entries")
 }
 
 // The new group archives its inherited log under its own number, and the old backup has that under the parent's.
