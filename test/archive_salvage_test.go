@@ -1,6 +1,7 @@
 package test
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -16,38 +17,61 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// writePeriod adds readings, and returns the flags that replay just those.
+// writePeriod adds readings, and returns the flags that replay just those. It goes by the records' own times, since the cluster's date may be a little off.
 func (a *archiving) writePeriod(count int) string {
-	mark := func() string {
-		time.Sleep(2 * time.Millisecond) // records' times are whole milliseconds
-		defer time.Sleep(2 * time.Millisecond)
-		return time.Now().Format(time.RFC3339Nano)
-	}
-	since := mark()
+	before := a.primaryOf(0).Commit
+	time.Sleep(2 * time.Millisecond) // records' times are whole milliseconds
 	a.write(count)
-	return "--since " + since + " --until " + mark()
+	time.Sleep(2 * time.Millisecond)
+	var times []time.Time
+	for line := range strings.Lines(a.command(argv(fmt.Sprint("consume meters/ --json --timeout 50s --after ", before)))) {
+		var record struct {
+			Time    time.Time
+			Payload []byte
+		}
+		if a.must(json.Unmarshal([]byte(line), &record)); record.Payload != nil {
+			times = append(times, record.Time)
+		}
+	}
+	times = times[len(times)-count:]
+	return "--since " + times[0].Format(time.RFC3339Nano) + " --until " + times[count-1].Add(time.Millisecond).Format(time.RFC3339Nano)
 }
 
 func TestAHoledDiskIsSalvagedThoughOlderRecordsAreInTheArchive(t *testing.T) {
-	a, key := startEncryptedArchiving(t)
+	key := filepath.Join(t.TempDir(), "key")
+	recipient := (&cluster{t: t}).keygen(key)
+	a := startArchiving(t, t.TempDir, "--encrypt-to", recipient)
 	a.outgrowDisks()
 	a.command(argv("consume alarms/0/ --name alarms --timeout 50s"))
 	// Replicas prove no volume while the store is hidden, so those that have been offered stay above the local floor.
-	hidden := a.to + ".hidden"
+	hidden, survivor := a.to+".hidden", a.Replicas[2]
 	var commits []wire.Commit
+	// firstOffered returns the first of four readings above the local floor that an offered volume has, or -1.
+	firstOffered := func() int {
+		list, _, err := a.Admin.Volumes(a.ctx())
+		floor := wire.Commit(a.status(survivor).Archive.LocalFloor)
+		at := slices.IndexFunc(commits, func(c wire.Commit) bool { return c > floor })
+		if err != nil || at < 0 || at+3 >= len(commits) || commits[at+3] > list.All()[len(list.All())-1].Commit {
+			return -1
+		}
+		return at
+	}
 	for round := 0; ; round++ {
 		a.awaitBackup(a.to, "--key", key)
-		commits = a.commitsOfReadings()
-		if list, _, err := a.Admin.Volumes(a.ctx()); err == nil && len(list.All()) > len(list.Proved()) {
-			break
-		} else if round == 50 {
-			t.Fatal(errors.Join(err, errors.New("the group is never offered a volume above its local floor")))
+		if commits = a.commitsOfReadings(); firstOffered() >= 0 {
+			a.must(a.endBackup(syscall.SIGTERM), os.Rename(a.to, hidden))
+			a.write(5)
+			if a.agree(); firstOffered() >= 0 {
+				break
+			}
+			a.must(os.Rename(hidden, a.to)) // the proof was under way
+			a.endBackup = a.background("backup", "--follow", "--keep", "1s", "--to", a.to, "--encrypt-to", recipient)
 		}
-		a.write(8)
+		if a.write(8); round == 50 {
+			t.Fatal("the group is never offered a volume above its local floor")
+		}
 	}
-	a.must(a.endBackup(syscall.SIGTERM), os.Rename(a.to, hidden))
-	survivor, backedUp := a.Replicas[2], len(a.readings)
-	a.write(5)
+	backedUp := len(commits)
 	beforeAlarm := time.Now().Format(time.RFC3339Nano)
 	a.publish(a.gateways[0], "alarms/0/", "the only alarm")
 	a.write(1)
@@ -59,15 +83,14 @@ func TestAHoledDiskIsSalvagedThoughOlderRecordsAreInTheArchive(t *testing.T) {
 	intact := a.writePeriod(2)
 	commits = append(commits, a.commitsOfReadings("--after", fmt.Sprint(uint64(commits[backedUp-1])))...)
 	a.agree()
-	localFloor := wire.Commit(a.status(survivor).Archive.LocalFloor)
-	list, _, err := a.Admin.Volumes(a.ctx())
-	a.must(err)
-	offered := list.All()[len(list.All())-1].Commit
+	around := firstOffered()
+	if around < 0 {
+		t.Fatal("a volume was proved in a store that is hidden")
+	}
 	a.must(a.EachReplica((*local.Replica).Kill), a.Edges[0].Kill(), os.Rename(hidden, a.to))
 
-	// The readings around the local floor are in the archive's volumes too, unless that floor has just caught up with them. The last hole has writes that no backup has.
-	around := slices.IndexFunc(commits, func(c wire.Commit) bool { return c > localFloor })
-	for i := around - 2; i < around+4 && commits[i] <= offered; i++ {
+	// The readings around the local floor are in the archive's volumes too. The last hole has writes that no backup has.
+	for i := around - 2; i < around+4; i++ {
 		a.spoil(survivor, a.readings[i]+" ")
 	}
 	a.spoil(survivor, a.readings[backedUp+4]+" ")

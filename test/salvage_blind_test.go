@@ -100,10 +100,13 @@ func (b *blindSalvage) edgeGroups() []edgeserver.GroupStatus {
 func (b *blindSalvage) expectHeld(reason string) {
 	b.t.Helper()
 	b.eventually("the edge says why it does not use the salvaged group", func() error {
-		if groups := b.edgeGroups(); len(groups) > 0 && groups[b.parent].Ready {
+		groups := b.edgeGroups()
+		if len(groups) == 0 { // an edge answers nobody while no group serves it
+			return mentions(b.Edges[0].LogTail(), []string{reason})
+		} else if groups[b.parent].Ready {
 			b.t.Fatal("the edge uses the salvaged group, which does not know of its split")
 		}
-		return mentions(b.Edges[0].LogTail(), []string{reason})
+		return mentions(groups[b.parent].NotReady, []string{reason})
 	})
 }
 
@@ -145,7 +148,7 @@ func TestABlindlySalvagedGroupWaitsForAGroupThatKnowsOfItsSplit(t *testing.T) {
 	b.must(local.Each(b.child, (*local.Replica).Start), written())
 	b.expectRead(reader, b.written...)
 
-	// The edge waits only once.
+	b.finishRestore() // after which an edge waits for no other group
 	b.must(local.Each(b.sibling, (*local.Replica).Kill), b.Edges[0].Stop(), b.Edges[0].Start())
 	b.publish(b.client("room@group-0", 1), "other", "beside a stopped group")
 }
@@ -171,9 +174,6 @@ func TestABlindlySalvagedGroupWaitsWhileGroup0HasAPlanToSplitIt(t *testing.T) {
 				b.expectGroups(3)
 			}
 			b.finishRestore()
-			if file, err := config.LoadCluster(b.Dir); err != nil || len(file.Unasked) > 0 {
-				t.Errorf("new edges would still wait for every group (%v)", err)
-			}
 		})
 	}
 }

@@ -190,7 +190,7 @@ func (n *Node) tellUnless(e *Edge, spare func(wire.State) bool) (spared bool) {
 	}
 	if r.serving {
 		m.Replicas, m.Load = uint8(n.config.Replicas), uint8(n.health.Load(n.config.Index))
-		m.Withheld = a.lineage.Withheld
+		m.Withheld, m.Unasked = a.lineage.Withheld, a.lineage.Unasked
 		m.Leaderless, m.Expired, m.Wills = n.edges.leaderless, a.expiredMQTT, a.dueWills
 		if n.term != nil {
 			m.Ready = n.formats.readyFor()

@@ -166,7 +166,7 @@ func reviewRestores(ctx context.Context, op *cli.Operator, given givenNames, kin
 	if err != nil {
 		return nil, err
 	}
-	if err := endDoubtOfSplits(op.Cluster, primaries[0].Splits); err != nil {
+	if err := tellOfLostSplits(ctx, op, primaries); err != nil {
 		return nil, err
 	}
 	for index, status := range primaries {

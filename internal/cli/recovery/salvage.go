@@ -156,15 +156,23 @@ func splitsKnown(ctx context.Context, op *cli.Operator, own admin.Overview) (kno
 	return known
 }
 
-// endDoubtOfSplits is called once every group has answered, with what group 0 knows. Edges that are made later need not wait for them all.
-func endDoubtOfSplits(c config.Cluster, first admin.Splits) error {
-	if len(c.Unasked) == 0 {
-		return nil
-	} else if turn := first.Turn; turn != nil && len(first.Splits) == len(c.Splits) && slices.Contains(c.Unasked, c.History(turn.Parent)) {
-		return config.LostPlanError(turn.Parent)
+// tellOfLostSplits gives each group that was salvaged while another was down the splits that it lacks, before the edges stop doubting it.
+func tellOfLostSplits(ctx context.Context, op *cli.Operator, primaries []admin.Status) error {
+	known, first := op.Cluster.GroupMap(), primaries[0].Splits
+	for group, primary := range primaries {
+		switch {
+		case !primary.Unasked:
+		case slices.ContainsFunc(primaries, func(p admin.Status) bool { return len(p.Splits.Splits) > len(known.Splits) }):
+			return errors.New("a group has just told of a split; run this again")
+		case first.Turn != nil && first.Turn.Parent == group && len(first.Splits) == len(known.Splits):
+			return config.LostPlanError(group)
+		case len(primary.Splits.Splits) < len(known.Splits):
+			if _, err := op.Groups[group].Commit(ctx, admin.Change{Split: &admin.Split{Group: group, Made: &known}}); err != nil {
+				return err
+			}
+		}
 	}
-	c.Unasked = nil
-	return c.Save()
+	return nil
 }
 
 func followSeats(op *cli.Operator, survivor salvage.Survivor) {

@@ -87,7 +87,7 @@ func (s *server) takesAnnouncement(conn *tls.Conn, socket *accept.Socket) bool {
 	}
 	from, err := pki.PeerIdentity(state)
 	switch known := s.links(); {
-	case err != nil || from.Role != pki.RoleReplica || from.Group.Index >= len(known) && len(s.config.Unasked) == 0:
+	case err != nil || from.Role != pki.RoleReplica || from.Group.Index > len(known) || from.Group.Index == len(known) && !s.salvaged.HasAny():
 		return false // the door refuses it
 	case from.Group.Index < len(known):
 		err = known[from.Group.Index].Announced(conn, from)

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -30,22 +29,8 @@ type splits struct {
 func newSplits(s *server) *splits {
 	sp := &splits{server: s, config: s.config}
 	sp.growth = groups.Growth{Map: s.config.GroupMap().Wire(), Open: sp.open}
-	var doubted []int
-	for group, history := range s.config.Groups {
-		if slices.Contains(s.config.Unasked, history) && !slices.Contains(s.config.Asked, history) {
-			doubted = append(doubted, group)
-		}
-	}
-	sp.doubts = groups.NewDoubts(doubted, s.config.GroupCount(), func() int { return len(s.live.Now().Set) }, sp.endDoubt)
+	sp.doubts = groups.NewDoubts(s.config.GroupCount(), func() int { return len(s.live.Now().Set) })
 	return sp
-}
-
-func (sp *splits) endDoubt(group int) {
-	sp.mu.Lock()
-	defer sp.mu.Unlock()
-	sp.config.Asked = append(slices.Clip(sp.config.Asked), sp.config.Groups[group])
-	sp.server.hub.Log.Info("every other group has told of its splits, so the salvaged group is now used", "salvaged", group)
-	sp.server.running.Go(sp.keep)
 }
 
 // meetChild takes the announcement of a group that the edge does not know. A salvage may have lost the split that made it.
@@ -55,10 +40,9 @@ func (sp *splits) meetChild(conn *tls.Conn, from pki.Identity) error {
 		return err
 	}
 	made, cfg := m.Done().SplitOf(from.Group.Index), sp.known()
-	switch {
-	case from.Spare != nil || made == nil || from.Group.Index != cfg.GroupCount() || m.Map.Roots != cfg.GroupMap().Roots:
+	if from.Spare != nil || made == nil || from.Group.Index != cfg.GroupCount() || m.Map.Roots != cfg.GroupMap().Roots {
 		return errors.New("it is not of the group that the next split makes")
-	case !slices.Contains(cfg.Unasked, cfg.Groups[made.Parent]) || !config.SameGroup(from.Group.ID, cfg.Groups[made.Parent]):
+	} else if history, salvaged := sp.server.salvaged.Latest(made.Parent); !salvaged || !config.SameGroup(from.Group.ID, history) {
 		return errors.New("it is not from a split that a salvage can have lost")
 	}
 	if err := errors.Join(sp.doubts.CheckLost(made.Parent, min(from.Lineup, int(made.Lineup.Number))), sp.server.checkRevoked(from)); err != nil {

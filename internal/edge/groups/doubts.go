@@ -1,9 +1,7 @@
 package groups
 
 import (
-	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"corvale.example/harrowgate/internal/ops/config"
@@ -17,49 +15,27 @@ import (
 type Doubts struct {
 	listed int
 	count  func() int
-	ended  func(group int)
 
 	mu        sync.Mutex
-	doubted   []int
 	primaries map[int]wire.Splits // by group
 }
 
-// NewDoubts takes the doubted groups, and how many the edge starts with. count says how many it has now, and ended is called once for each doubt that ends.
-func NewDoubts(doubted []int, listed int, count func() int, ended func(group int)) *Doubts {
-	return &Doubts{listed: listed, count: count, ended: ended, doubted: doubted, primaries: map[int]wire.Splits{}}
+// NewDoubts takes the number of groups that the edge starts with. count says how many it has now.
+func NewDoubts(listed int, count func() int) *Doubts {
+	return &Doubts{listed: listed, count: count, primaries: map[int]wire.Splits{}}
 }
 
 // HearPrimary takes what a group's primary has last said of splits. The edge has acted on that already.
 func (d *Doubts) HearPrimary(group int, m wire.Splits) {
 	d.mu.Lock()
+	defer d.mu.Unlock()
 	d.primaries[group] = m
-	var ended []int
-	d.doubted = slices.DeleteFunc(d.doubted, func(salvaged int) bool {
-		over := d.reason(salvaged) == nil
-		if over {
-			ended = append(ended, salvaged)
-		}
-		return over
-	})
-	d.mu.Unlock()
-	for _, salvaged := range ended {
-		d.ended(salvaged)
-	}
 }
 
-// Doubt says why the edge must not use a group yet.
-func (d *Doubts) Doubt(group int) error {
+// Doubt says why the edge must not use such a group yet.
+func (d *Doubts) Doubt(salvaged int) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if !slices.Contains(d.doubted, group) {
-		return nil
-	} else if err := d.reason(group); err != nil {
-		return err
-	}
-	return errors.New("this edge has just heard of a split") // the next primary's word ends the doubt
-}
-
-func (d *Doubts) reason(salvaged int) error {
 	for group := range d.listed {
 		if _, heard := d.primaries[group]; !heard && group != salvaged {
 			return fmt.Errorf("group %d may know of a split that this group's salvage lacks; start or salvage that group", group)

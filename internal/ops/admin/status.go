@@ -122,6 +122,8 @@ type Status struct {
 	// History is set once the group has gone back in time. While RestoreUnfinished, it releases no record.
 	History           *History `json:"history,omitempty"`
 	RestoreUnfinished bool     `json:"restore_unfinished,omitempty"`
+	// Unasked is wire.State.Unasked.
+	Unasked bool `json:"salvaged_beside_stopped_group,omitempty"`
 	// Salvaged is the replica's salvaged.Book, for operators whose folders are older.
 	Salvaged []byte `json:"salvaged,omitempty"`
 	// LostHistory is set for a day after the replica last met a commit number that its log has lost.

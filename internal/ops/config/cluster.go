@@ -34,7 +34,6 @@ type Cluster struct {
 
 	Splits    []Split                     `toml:"split,omitempty" comment:"Each made one of the last groups."`
 	Splitting *Splitting                  `toml:"splitting,omitempty" comment:"A split that was planned. The replicas say whether it has happened."`
-	Unasked   []ID                        `toml:"unasked,multiline,omitempty" comment:"These histories were salvaged while another group was down, and so may lack a split."`
 	Resized   Resizes                     `toml:"resized,omitempty"`
 	Sites     Sites                       `toml:"sites,omitempty"`
 	Replicas  []ReplicaAddresses          `toml:"replica"`

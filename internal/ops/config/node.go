@@ -100,14 +100,12 @@ type Edge struct {
 	Commands  []string      `toml:"commands,omitempty" comment:"The prefixes that gateways may follow. Only the first group takes writes to them."`
 	TicketKey TicketKey     `toml:"ticket_key" comment:"Secret. The same on every edge, so that tickets and TLS sessions work at any of them."`
 	Splits    []Split       `toml:"split,omitempty"`
-	Unasked   []ID          `toml:"unasked,multiline,omitempty" comment:"The edge uses these salvaged histories only once it has heard from every other group."`
 	Resized   Resizes       `toml:"resized,omitempty"`
 	Listen    EdgeAddresses `toml:"listen" comment:"Metrics are plain HTTP with no authentication."`
 
 	Dir        string          `toml:"-"`
 	Credential *pki.Credential `toml:"-"`
 	Made       Made            `toml:"-"`
-	Asked      []ID            `toml:"-"` // those of Unasked for which the edge has waited: see KeepSplits
 }
 
 // LoadEdge reads and checks the edge's folder dir.

@@ -34,7 +34,6 @@ func (c Cluster) EdgeFile(place int, key TicketKey) Edge {
 		Replicas:  c.linkAddresses(),
 		Resized:   c.Resized,
 		Splits:    c.Splits,
-		Unasked:   c.Unasked,
 		Commands:  c.Commands,
 		Former:    c.formerLinks(),
 		TicketKey: key,

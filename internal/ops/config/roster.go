@@ -6,17 +6,16 @@ type Roster struct {
 	Resized                    Resizes
 	Splits                     []Split
 	Replicas, Former, Commands []string
-	Unasked                    []ID `json:",omitempty"`
 }
 
 // Roster returns that of the cluster's edges.
 func (c Cluster) Roster() Roster {
-	return Roster{c.Groups, c.Resized, c.Splits, c.linkAddresses(), c.formerLinks(), c.Commands, c.Unasked}
+	return Roster{c.Groups, c.Resized, c.Splits, c.linkAddresses(), c.formerLinks(), c.Commands}
 }
 
 // SetRoster replaces what e says of the groups.
 func (e *Edge) SetRoster(r Roster) {
-	e.Groups, e.Resized, e.Replicas, e.Former, e.Unasked = r.Groups, r.Resized, r.Replicas, r.Former, r.Unasked
+	e.Groups, e.Resized, e.Replicas, e.Former = r.Groups, r.Resized, r.Replicas, r.Former
 	if e.Splits = r.Splits; len(r.Splits) > 0 {
 		e.Commands = r.Commands
 	}

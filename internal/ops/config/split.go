@@ -158,14 +158,13 @@ func (c Cluster) AfterSplitting() Cluster {
 type keptSplits struct {
 	Cluster ID `json:"cluster"`
 	GroupMap
-	Asked []ID `json:"asked,omitempty"`
 }
 
 func (e Edge) splitsFile() string { return filepath.Join(e.Dir, "splits.json") }
 
 // KeepSplits saves the splits that e has, for WithKeptSplits.
 func (e Edge) KeepSplits() error {
-	return WriteSummed(e.splitsFile(), keptSplits{e.Cluster, e.GroupMap(), e.Asked})
+	return WriteSummed(e.splitsFile(), keptSplits{e.Cluster, e.GroupMap()})
 }
 
 // WithKeptSplits returns e with the splits that it had heard of when it last ran. If that file is lost, it hears of them again from their parents.
@@ -174,6 +173,5 @@ func (e Edge) WithKeptSplits() Edge {
 	if _, err := ReadSummed(e.splitsFile(), &kept); err != nil || kept.Cluster != e.Cluster || kept.Validate() != nil {
 		return e
 	}
-	e.Asked = kept.Asked
 	return e.WithSplits(kept.GroupMap)
 }

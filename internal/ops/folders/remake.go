@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/ops/config"
@@ -13,8 +12,8 @@ import (
 // RemakeGroup gives one of several groups a new history, and its replicas new certificates
 // and data, so that nothing of the old one can join it. fill makes the data folders in a
 // scratch folder. Until it has succeeded nothing changes, and the old data is then set aside.
-// The caller holds the folder's lock, and calls FinishRemake once it has reported the result. For unasked see config.Cluster.
-func RemakeGroup(c *config.Cluster, group int, unasked bool, fill func(next config.Cluster) error) (err error) {
+// The caller holds the folder's lock, and calls FinishRemake once it has reported the result.
+func RemakeGroup(c *config.Cluster, group int, fill func(next config.Cluster) error) (err error) {
 	authority, err := c.Authority()
 	if err != nil {
 		return err
@@ -24,10 +23,6 @@ func RemakeGroup(c *config.Cluster, group int, unasked bool, fill func(next conf
 		return err
 	}
 	next := c.WithHistory(group, config.NextHistory(c.Groups[group]))
-	next.Unasked = slices.DeleteFunc(slices.Clone(c.Unasked), func(history config.ID) bool { return history == c.Groups[group] })
-	if unasked {
-		next.Unasked = append(next.Unasked, next.Groups[group])
-	}
 	first, end := c.Place(group, 0), c.Place(group+1, 0)
 	scratch := next
 	scratch.Dir = filepath.Join(c.Dir, "salvaging")

@@ -30,6 +30,7 @@ type Seam struct {
 	Random      func() uint64
 	Now         time.Time              // by a clock that may be wrong: see firstClock
 	Unchecked   bool                   // no running node has told the date, so the seam needs a format in which Now cannot end an expiry
+	Unasked     bool                   // see wire.State.Unasked
 	Revocations []registry.RevokedName // which the survivor may lack
 	Earlier     []registry.Salvage     // of the same group, whose histories readers may have seen
 	Follow      [][]byte               // the commands that tell of the register's followers, whose holds the survivor may lack
@@ -166,6 +167,9 @@ func (s Seam) entries(head vsr.Header, skip wire.Commit, timing broker.Timing, r
 	if s.Unchecked {
 		head.Format = max(head.Format, uint8(rule.SeamBeginsJump))
 	}
+	if s.Unasked {
+		head.Format = max(head.Format, uint8(rule.SalvagedGroups))
+	}
 	for _, name := range s.lacking {
 		head.Format = max(head.Format, uint8(name.Format()))
 	}
@@ -176,7 +180,7 @@ func (s Seam) entries(head vsr.Header, skip wire.Commit, timing broker.Timing, r
 	}
 	if buf := make([]byte, vsr.HeaderSize); wire.Format(head.Format).Has(rule.MQTTIDsByHistory) {
 		ids := s.packetIDs()
-		add(skip+(ids-head.Last-skip)%wire.MQTTLostDraws, 1, broker.AppendBeginHistorySkipping(buf, s.ID, s.Parent, s.shared, uint16(ids)))
+		add(skip+(ids-head.Last-skip)%wire.MQTTLostDraws, 1, broker.AppendBeginHistoryWith(buf, s.ID, s.Parent, s.shared, uint16(ids), s.Unasked))
 	} else {
 		add(skip, 1, broker.AppendBeginHistory(buf, s.ID, s.Parent, s.shared))
 	}

@@ -152,3 +152,25 @@ func firstCountAfter(head vsr.Header, timing broker.Timing, now time.Time, step 
 		}
 	}
 }
+
+func TestAnUnaskedSalvageStaysSoUntilItsRestoreIsFinished(t *testing.T) {
+	state, head := survivorOf(wire.Format7)
+	for _, e := range (Seam{Now: lost, Unasked: true}).entries(head, 1000, state.Timing(), nil) {
+		state.Apply(e, nil)
+		head = e.Header
+	}
+	var saved bytes.Buffer
+	snapshot := state.Snapshot()
+	defer snapshot.Release()
+	if _, err := snapshot.WriteTo(&saved); err != nil {
+		t.Fatal(err)
+	}
+	state, err := broker.Load(&saved)
+	if err != nil || !state.Lineage().Unasked {
+		t.Fatalf("its checkpoint has forgotten that: %v", err)
+	}
+	state.Apply(following(head, 0, 1, broker.AppendFinishRestore(make([]byte, vsr.HeaderSize), state.Lineage().History.Began, false)), nil)
+	if l := state.Lineage(); l.Unasked || l.Unfinished {
+		t.Errorf("once it is finished, it has %+v", l)
+	}
+}

@@ -301,13 +301,13 @@ func RunGroup(c *config.Cluster, survivor Survivor, names []broker.Name, current
 	}
 	from.lags, from.split = survivor.Lags, survivor.splitInDoubt(*c)
 	// Any group that has not answered may know of a split, or have its plan.
-	from.unasked = len(survivor.Lags) < c.GroupCount()-1 && !survivor.NoSplit
+	unasked := len(survivor.Lags) < c.GroupCount()-1 && !survivor.NoSplit
 	from.place, from.data, from.seen[group.Index], from.leave = survivor.Place, survivor.Data, survivor.Seen, survivor.Leave
 	if from.blocked, err = readBlocklists(from.replicaFolders(), survivor.Revoked); err != nil {
 		return report, err
 	}
 	withNames := func(seam *Seam) {
-		if seam.Names = names; current {
+		if seam.Names, seam.Unasked = names, unasked; current {
 			seam.Remembered = past.Names{} // its other names have been deleted since
 		}
 	}
@@ -324,12 +324,12 @@ func RunGroup(c *config.Cluster, survivor Survivor, names []broker.Name, current
 		owing := OweHolds(*c, Restored{Group: group.Index, Report: report})
 		return errors.Join(owing, from.writeBlocklists(*c, &report), report.writeWills(*c, salvaged.Index)) // the replicas keep their folders
 	}
-	err = folders.RemakeGroup(c, group.Index, from.unasked, fill)
+	err = folders.RemakeGroup(c, group.Index, fill)
 	if lineup, later := errors.AsType[laterLineupError](err); later {
 		*c = c.Renumbered(group.Index, int(lineup)+1)
-		err = folders.RemakeGroup(c, group.Index, from.unasked, fill)
+		err = folders.RemakeGroup(c, group.Index, fill)
 	}
-	if report.NamesUnknown, report.Unasked = !current, from.unasked; err == nil {
+	if report.NamesUnknown, report.Unasked = !current, unasked; err == nil {
 		err = folders.Adopt(c, survivor.Listeners)
 	}
 	return report, err
@@ -347,7 +347,6 @@ type source struct {
 	leave    func(Trace)    // tells the Witnesses
 	lags     Lags           // of the nodes that will go on running
 	split    splitInDoubt
-	unasked  bool // see config.Cluster.Unasked, which no edge of format 7 understands
 	replace  bool // it is no rehearsal
 	trial    bool // no client will use the successor, so later ones need not know of it
 }
@@ -393,7 +392,7 @@ func (s source) fill(successor, recorder config.Cluster, amend func(*Seam)) (rep
 func (s source) seam(successor, recorder config.Cluster, group int, told registry.RegisterMark) (seam Seam, found Report, err error) {
 	seam = Seam{
 		ID: successor.History(group), Group: group, Lineup: vsr.Lineup(successor.Lineup(group).Number), Replicas: successor.SizeOf(group),
-		Facts: s.rememberedFacts(), Map: successor.Map(), Random: rand.Uint64, Now: time.Now().Add(-s.lags.ahead()), Unchecked: len(s.lags) == 0 || s.unasked,
+		Facts: s.rememberedFacts(), Map: successor.Map(), Random: rand.Uint64, Now: time.Now().Add(-s.lags.ahead()), Unchecked: len(s.lags) == 0,
 	}
 	if seam.Revocations, err = registry.Of(recorder).Revocations(); err != nil {
 		return seam, found, err

@@ -132,6 +132,13 @@ func (b *Book) Latest(group int) (_ config.ID, stated bool) {
 	return s.history, stated
 }
 
+// HasAny reports whether any group is stated to have been salvaged.
+func (b *Book) HasAny() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return len(b.latest) > 0
+}
+
 // Check returns a ReplacedError if a later history than this one has served the group.
 func (b *Book) Check(group int, history config.ID) error {
 	if latest, stated := b.Latest(group); stated && latest.Follows(history) {

@@ -119,7 +119,7 @@ func NextAnswer(frames []byte) (f Frame, rest []byte, err error) {
 
 // State is what a replica tells each edge, regularly and when it changes.
 //
-//	| view 8 | commit 8 | credits 4 | priority credits 4 | lease 4 | flags 1 | [replicas 1 | load 1 | more flags 1 | clock 8 | [lead 8] | [skipped 8] | [undecided 8 | cancelled 8 | (shared 8 | end 8) x 4]] |
+//	| view 8 | commit 8 | credits 4 | priority credits 4 | lease 4 | flags 1 | [replicas 1 | load 1 | more flags 1 | clock 8 | [lead 8] | [skipped 8] | [undecided 8 | cancelled 8 | (shared 8 | end 8) x 4] | [unasked 1]] |
 //	flags: serving 1, primary 2, pressure 4, full 8, and the format in the high four bits
 //	more flags: leaderless 1, expired 2, withheld 4, wills 8, and Ready in the high four bits
 type State struct {
@@ -149,6 +149,8 @@ type State struct {
 	Ready Format `format:"4"`
 	// Withheld is sent unless it is zero, which it is before format 5.
 	Withheld Withheld `format:"5"`
+	// Unasked says that the group was salvaged while another was down, and so may lack a split of which that one knows. It is sent if it is true.
+	Unasked bool `format:"8"`
 }
 
 // Append appends the frame.
@@ -167,6 +169,9 @@ func (m *State) Append(b []byte) []byte {
 		}
 		if withholds {
 			out = m.Withheld.append(out)
+		}
+		if m.Unasked {
+			out = append(out, 1)
 		}
 	}
 	return End(out, len(b))
@@ -191,6 +196,7 @@ func (m *State) Decode(body []byte) error {
 		if flags&4 != 0 {
 			m.Withheld.decode(&c)
 		}
+		m.Unasked = m.Format >= Format8 && c.Len() > 0 && c.U8() != 0
 		if m.Replicas == 0 {
 			return fmt.Errorf("%w: a state of a cluster without replicas", ErrMalformed)
 		}

@@ -14,7 +14,7 @@ import (
 // A group goes back in time only by an operator's command, which begins a new history in its log.
 // The state here is what the log has been told of that. All of these commands need format 5.
 const (
-	kindBeginHistory  = wire.KindBroker + 40 + iota // | id 16 | parent 16 | shared 8 |, and from format 8 on perhaps | packet ids 2 |
+	kindBeginHistory  = wire.KindBroker + 40 + iota // | id 16 | parent 16 | shared 8 |, and from format 8 on perhaps | packet ids 2 | unasked 1 |
 	kindRemakeName                                  // the owner's key and name; | shares 2 | name length 1 | name | prefix |
 	kindFinishRestore                               // | began 8 | cancel 1 | wire.Prefixes of reports |
 	kindPutBack                                     // | shared 8 | seen 8 |
@@ -31,9 +31,10 @@ func AppendBeginHistory(dst []byte, id, parent [16]byte, shared wire.Commit) []b
 	return (&wire.Command{Kind: kindBeginHistory, Body: wire.AppendU64(slices.Concat(id[:], parent[:]), shared)}).Append(dst)
 }
 
-// AppendBeginHistorySkipping is AppendBeginHistory for format 8. It says how many further MQTT packet ids each session skips, which is otherwise a hash of the id.
-func AppendBeginHistorySkipping(dst []byte, id, parent [16]byte, shared wire.Commit, packetIDs uint16) []byte {
-	return (&wire.Command{Kind: kindBeginHistory, Body: le.AppendUint16(wire.AppendU64(slices.Concat(id[:], parent[:]), shared), packetIDs)}).Append(dst)
+// AppendBeginHistoryWith is AppendBeginHistory for format 8. It gives Lineage.Unasked, and how many further MQTT packet ids each session skips, which is otherwise a hash of the id.
+func AppendBeginHistoryWith(dst []byte, id, parent [16]byte, shared wire.Commit, packetIDs uint16, unasked bool) []byte {
+	body := le.AppendUint16(wire.AppendU64(slices.Concat(id[:], parent[:]), shared), packetIDs)
+	return (&wire.Command{Kind: kindBeginHistory, Body: append(body, wire.Flag(unasked, 1))}).Append(dst)
 }
 
 // AppendFinishRestore appends the command that lets the history which began at a commit number release records.
@@ -58,13 +59,14 @@ func (b *Broker) historyCommand() (err error) {
 	cmd := &b.entry.Command
 	name, remakes := decodeRemake(cmd)
 	switch c := wire.NewCursor(cmd.Body); {
-	case cmd.Kind == kindBeginHistory && (c.Len() == 40 || c.Len() == 42 && b.entry.Format.Has(rule.MQTTIDsByHistory)) && b.lineage.MayBeginHistory():
+	case cmd.Kind == kindBeginHistory && (c.Len() == 40 || c.Len() == 43 && b.entry.Format.Has(rule.SalvagedGroups)) && b.lineage.MayBeginHistory():
 		id, parent, shared := c.ID(), c.ID(), c.Commit()
-		packetIDs := xxh3.Hash(id[:])
+		packetIDs, unasked := xxh3.Hash(id[:]), false
 		if c.Len() > 0 {
-			packetIDs = uint64(c.U16())
+			packetIDs, unasked = uint64(c.U16()), c.U8() != 0
 		}
 		b.beginHistory(id, parent, shared, packetIDs)
+		b.lineage.SetUnasked(unasked)
 	case remakes:
 		err = b.topicLog.Remake(name)
 	case cmd.Kind == kindFinishRestore && c.Len() >= 9 && c.Len() <= 9+wire.MaxReportsSize:

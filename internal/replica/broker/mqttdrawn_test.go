@@ -78,7 +78,7 @@ func TestASeamSaysHowManyFurtherPacketIDsAreSkipped(t *testing.T) {
 	e := p.dial(t, "billing", persistent).log(wire.Registered)
 	e.run(e.next(wire.MQTTCommand{Sends: true, MQTTOutbox: wire.MQTTOutbox{Revision: 1, Drawn: 500}}), wire.OK, 0)
 	p.head.Last += 1000
-	p.commitEntry(AppendBeginHistorySkipping(nil, [16]byte{2}, [16]byte{1}, p.entry.Commit, 3000))
+	p.commitEntry(AppendBeginHistoryWith(nil, [16]byte{2}, [16]byte{1}, p.entry.Commit, 3000, false))
 	if drawn := p.dial(t, "billing", persistent).log(wire.Registered).Drawn; drawn != 500+wire.MQTTLostDraws+3000 {
 		t.Errorf("the count goes from 500 to %d", drawn)
 	}

@@ -45,6 +45,7 @@ var sections = []section{
 	sectionOf(revocationsOf, revocations.UnnamedSection),
 	sectionOf(lineageOf, lineage.UnsureSection),
 	sectionOf(lineageOf, lineage.RestoresSection),
+	sectionOf(lineageOf, lineage.UnaskedSection),
 	sectionOf(datesOf, dates.TimingSection),
 	sectionOf(datesOf, dates.UpgradeJumpSection),
 	sectionOf(lineageOf, lineage.ViewsSection),

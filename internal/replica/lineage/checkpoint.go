@@ -145,3 +145,16 @@ var ViewsSection = checkpoint.Section[*Table]{
 	},
 	Load: func(t *Table, d *flat.Decoder) { t.views = views.Decode(d, t.entry.Commit) },
 }
+
+// UnaskedSection is empty, and is there while Summary.Unasked is set. It follows RestoresSection.
+var UnaskedSection = checkpoint.Section[*Table]{
+	Name:  "unasked",
+	Since: rule.SalvagedGroups,
+	Capture: func(t *Table) checkpoint.Image {
+		if !t.summary.Unasked {
+			return checkpoint.Image{}
+		}
+		return checkpoint.Image{Write: func(*flat.Encoder) {}}
+	},
+	Load: func(t *Table, _ *flat.Decoder) { t.summary.Unasked = true },
+}

@@ -47,6 +47,8 @@ type Summary struct {
 	History History // the latest
 	// Unfinished says that nothing is released, because newer names and holds may be missing.
 	Unfinished bool
+	// Unasked is wire.State.Unasked. It ends with Unfinished.
+	Unasked bool
 	wire.Withheld
 	// PutBack stops the group, until an operator confirms its disks or takes it back in time.
 	PutBack PutBack
@@ -136,6 +138,9 @@ func (t *Table) BeginHistory(id, parent [16]byte, shared wire.Commit, topics ite
 	return shared
 }
 
+// SetUnasked follows BeginHistory.
+func (t *Table) SetUnasked(is bool) { t.summary.Unasked = is }
+
 // FinishRestore ends the restore that began at a commit number, and with cancel withholds the commands that waited for gateways.
 func (t *Table) FinishRestore(began wire.Commit, cancel bool, reports wire.Prefixes) error {
 	l := &t.summary
@@ -150,7 +155,7 @@ func (t *Table) FinishRestore(began wire.Commit, cancel bool, reports wire.Prefi
 	case cancel:
 		l.Cancelled = max(l.Cancelled, l.Undecided)
 	}
-	l.Unfinished, l.Undecided, t.deleted, t.lastWritten, l.Reports = false, 0, nil, nil, cmp.Or(reports, l.Reports)
+	l.Unfinished, l.Unasked, l.Undecided, t.deleted, t.lastWritten, l.Reports = false, false, 0, nil, nil, cmp.Or(reports, l.Reports)
 	return nil
 }
 
@@ -173,7 +178,7 @@ func (t *Table) EndCommand(date time.Time) {
 	if *l != (Summary{}) {
 		t.doubted = max(t.doubted, uint64(max(0, date.UnixNano())))
 	}
-	t.entry.Fold(uint64(l.Undecided^l.Cancelled<<1), uint64(l.PutBack.Seen^l.Confirmed)+uint64(wire.Flag(l.Unfinished, 1)))
+	t.entry.Fold(uint64(l.Undecided^l.Cancelled<<1), uint64(l.PutBack.Seen^l.Confirmed)+uint64(wire.Flag(l.Unfinished, 1)|wire.Flag(l.Unasked, 2)))
 }
 
 // NoteDeletion is told when a consumer's name is deleted.

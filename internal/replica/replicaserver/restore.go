@@ -17,6 +17,7 @@ import (
 
 // describeHistory adds to a status what the replica knows of going back in time.
 func describeHistory(s *admin.Status, node *replica.Status, table views.Table) {
+	s.Unasked = node.Lineage.Unasked
 	s.OnCopy, s.RestoreUnfinished = node.OnCopy, node.Lineage.Unfinished || s.Register == admin.UnsureRegister
 	s.History = historyOf(node.Lineage.History, table)
 	if lost := node.Lost; lost.Seen != 0 {

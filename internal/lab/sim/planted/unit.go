@@ -22,8 +22,12 @@ var unitBugs = map[bug][]string{
 		"lab/sim", "TestTheClockOfASalvagesMachine"),
 	{"history: a successor's clock is ahead by its survivor's age", keeperFile, " - wire.BegunJump(log.Skipped)", ""}: unitTest(
 		"lab/sim", "TestTheClockOfASalvagesMachine"),
-	{"history: a restore ignores the packet ids of those that it knows", "internal/ops/salvage/packetids.go", "if skip-other < apart && other-skip < apart {", "if false {"}: unitTest(
+	{"history: a restore ignores the packet ids of those that it knows", "internal/ops/salvage/packetids.go", "&& other-skip < apart {", "&& other < 0 {"}: unitTest(
 		"ops/salvage", "TestRestoresThatKnowOfEachOther"),
+	{"history: a checkpoint forgets that a salvage asked no other group", "internal/replica/lineage/checkpoint.go", "t.summary.Unasked = true", "t.summary.Unasked = false"}: unitTest(
+		"ops/salvage", "TestAnUnaskedSalvage"),
+	{"history: an edge overlooks the plan that a salvage lost", "internal/edge/groups/doubts.go", "first.Planned && salvaged != 0", "first.Planned && salvaged < 0"}: unitTest(
+		"edge/groups", "TestAnEdgeDoubts"),
 	{"history: a primary begins before the date of its seam", keeperFile, " || hasServed && k.SeamAhead() > 0", ""}: unitTest(
 		"ops/salvage", "TestAClockThatIsThreeDaysFast"),
 	{"history: a successor's first start skips its survivor's age again", "internal/ops/salvage/gap.go", "if by <= broker.LeadTolerance {", "if true {"}: unitTest(
