@@ -31,5 +31,5 @@ The seam had the time of the machine that ran the command. That served three end
 | Put the machine's time only in a last entry without a date. | An entry's clock never falls, and the first primary starts from it. |
 | *Built:* the same jump, of two days at most, and the first primary makes only the rest of a whole jump. | Every successor has the clock that it had in 0.7.0. It needs no new state: the part that has been made is the remainder of the skipped time. |
 
-Two days leave eight for the primary's part, which is more than any deadline. The seam of an older survivor is dated two days before the machine's time.
+Two days leave eight for the primary's part, which is more than any deadline. The seam of an older survivor is dated two days before the machine's time, and no primary begins before that date.
 A primary of 0.7.0 would add a whole jump, so a seam in format 7 or earlier has the date of [running replicas](bugs/operators-clock-dated-the-seam.md). Without any, the seam switches to format 8.

@@ -85,4 +85,4 @@ Three failed in one whole run at a load average of 200 to 1,000. One was [the cl
 
 `TestAHoledDiskIsSalvagedThoughOlderRecordsAreInTheArchive` failed once in five runs, before its first fault. It waited for four volumes that were offered and not proved, and wrote without pause meanwhile. The backup lagged until the disks were nearly full, so each volume was proved at once. Writing only once the backup had caught up then failed in most runs on an idle machine: four such volumes exist only for a moment, after a burst. The test now waits for one, and hides the store, so that none is proved before the replicas are killed. In eight runs of eight, one or two stayed unproved.
 
-`TestAGiveUpTakesNoEntriesOfAGrandparentForLost` failed in about one run of twelve. It hides the last object of an archived volume, and expected a refusal for the sake of that volume's other objects. In those runs the command gave up only the hidden object's commits, and kept the others, which is as good. Why it could tell them then is not traced. A first guess, that the volume had no other object, was wrong. The test now accepts a refusal, or a loss that leaves the first readings. With the refusal taken out of the code, it failed in one run of three, and the other two gave up only the hidden object.
+`TestAGiveUpTakesNoEntriesOfAGrandparentForLost` failed in about one run of twelve, when the command gave up only the hidden object and did not refuse. A first guess, that the volume had no other object, was wrong, and for a while the test accepted both outcomes. The backup had [stored the log again](weaker-checks.md#two-tests-of-the-archive) in those runs.

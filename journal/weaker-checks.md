@@ -53,6 +53,17 @@ The answers to a barrier and to `KafkaRecognize` fill one more field in every fo
 | The tests of a door's shortage and smooth outflow | They went with their code. The ration's tests ask more. |
 | The test of a thrifty edge's standing queue | **Lighter.** No replacement bounds the longest wait, and no unit test covers an edge that is thrifty only because it is behind. |
 
+### Two tests of the archive
+
+A model that wrote neither change checked them, on real processes.
+
+| change | verdict |
+|---|---|
+| `4cb9b6e4` let `TestAGiveUpTakesNoEntriesOfAGrandparentForLost` accept a refusal or a short loss. | **Weaker, and strict again.** A following backup stores the log anew for each history that it meets. The test stopped it just as it met the last. If it had stored those volumes by then, or met the history in between, the command rightly used them, and never came to the refusal. A trace of the volumes showed that: nine plain runs had none, and were refused, and both runs with a pause for the backup had them, and were not. The test now deletes the later histories' copies, and requires the refusal. With a pause after either salvage or none, it passed six runs of six, and failed six of six without the refusal. That refusal is of `9f1e887d`. |
+| `06b3d8b0` had `TestAHoledDiskIsSalvagedThoughOlderRecordsAreInTheArchive` wait for one unproved volume, and not four, and hide the store. | **Sound, but unchecked.** One volume is enough, and five runs of five damaged four readings in it. But a proof could end before the store was hidden, and the test would then have damaged none, and passed. So could the old one. It now begins that step again, and requires those four. A salvage that ignores unproved volumes gave up nine readings, and failed it. |
+
+That second test also failed once on a busy machine: a replay of two readings, between two times of the test's own clock, lacked the first. The cluster's date may be some milliseconds off, which is the likely cause. The period now comes from the records' times.
+
 ## The final fixes of 0.7.0
 
 This review is by a model that wrote none of the changes from `78469861` to `8faf7ef8`. It changed no check, and only the sentences that are named below.

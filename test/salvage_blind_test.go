@@ -131,7 +131,7 @@ func (b *blindSalvage) expectParentDisowns() {
 	})
 }
 
-func TestABlindlySalvagedGroupWaitsForAGroupThatKnowsOfItsSplit(t *testing.T) {
+func salvageWhileAwareSiblingIsDown(t *testing.T) *blindSalvage {
 	b := planBlindSalvage(t, 0)
 	b.split()
 	b.eventually("the sibling knows", func() error {
@@ -141,6 +141,22 @@ func TestABlindlySalvagedGroupWaitsForAGroupThatKnowsOfItsSplit(t *testing.T) {
 		return nil
 	})
 	b.salvage()
+	return b
+}
+
+// Groups hear of each other only through edges, and those stop doubting the group once its restore is finished.
+func TestRestoreFinishTellsABlindlySalvagedGroupOfItsSplit(t *testing.T) {
+	b := salvageWhileAwareSiblingIsDown(t)
+	b.must(b.Edges[0].Kill(), local.Each(slices.Concat(b.sibling, b.child), (*local.Replica).Start))
+	b.eventually("the restore is finished", func() error {
+		_, err := b.tryCommand(argv("restore finish --without-names")...)
+		return err
+	})
+	b.expectParentDisowns()
+}
+
+func TestABlindlySalvagedGroupWaitsForAGroupThatKnowsOfItsSplit(t *testing.T) {
+	b := salvageWhileAwareSiblingIsDown(t)
 	written, reader := b.writeLater(), b.consumer(client.ConsumerConfig{Prefix: "t", AllGroups: true})
 	b.expectHeld("group 1 may know of a split")
 	b.must(local.Each(b.sibling, (*local.Replica).Start))
