@@ -216,12 +216,7 @@ func Warnings(op *cli.Operator, o Report) (warnings []string) {
 		if r.NoRoom || r.DiskFull {
 			warnings = append(warnings, fmt.Sprintf("writes would be refused if they needed %s, whose disk has no room; give it room before you restart a replica that has some", o.ReplicaName(r.Index)))
 		}
-		if r.Clock.Wrong() {
-			warnings = append(warnings, fmt.Sprintf("the clock of %s is %s", o.ReplicaName(r.Index), r.Clock.Describe()))
-		}
-		if seam := r.Clock.DescribeSeam(); seam != "" {
-			warnings = append(warnings, fmt.Sprintf("%s does not start the group: %s", o.ReplicaName(r.Index), seam))
-		}
+		warnings = append(warnings, clockWarnings(o.ReplicaName(r.Index), r.Clock)...)
 		if step := r.Clock.DescribeStep(); step != "" && !stepped {
 			warnings, stepped = append(warnings, step), true
 		}
@@ -382,4 +377,14 @@ func (s Report) writeEdges(w io.Writer) {
 		}
 		cli.TableRow(w, e.Index, status, e.Links, e.Connections, e.Waiting, cli.FromMillis(e.LongestWaitMillis), e.NotReady)
 	}
+}
+
+func clockWarnings(replica string, c admin.Clock) (warnings []string) {
+	if c.Wrong() {
+		warnings = append(warnings, fmt.Sprintf("the clock of %s is %s", replica, c.Describe()))
+	}
+	if seam := c.DescribeSeam(); seam != "" {
+		warnings = append(warnings, fmt.Sprintf("%s does not start the group: %s", replica, seam))
+	}
+	return warnings
 }
