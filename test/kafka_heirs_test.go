@@ -6,7 +6,10 @@ import (
 	"strings"
 	"testing"
 
+	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/kafka"
 )
 
 // These tests are about a consumer group's position in a split's new group, which follows the one in the parent.
@@ -122,4 +125,33 @@ func TestKafkaPositionsInDescendantsFollowTheFirstGroupsThoughThatNeverReachesIt
 	p.expect("the commit of the last", p.commit("billing", 0, read.offsets[1]+1), 0)
 	c.must(local.Each(c.Edges, (*local.Node).Kill), local.Each(c.Edges, (*local.Node).Start))
 	awaitPositions(func(group, position int64) bool { return position+1 >= ends[group] })
+}
+
+func TestAKafkaGroupFreesANewGroupsFullDiskByReadingTheParent(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
+	c.command(argv("kafka add meters --timeout 50s --prefix t --shares 1"))
+	p := c.kafkaPeer("billing").awaitTopic(0, 1)
+	p.committed("billing", 0)
+	before := c.store(nameThatMoves(), 1)
+	c.splitFirstGroup()
+	meter, later := c.client(nameThatMoves(), 16), kafkaRead{next: p.awaitTopic(0, 2).committed("billing", 1)}
+	const size = 128 << 10
+	count, read := int(config.MinDiskBudget)*5/4/size, 0
+	go func() {
+		for range count {
+			payload := make([]byte, size)
+			_, _ = rand.Read(payload)
+			_ = meter.PublishAsync(t.Context(), client.Write{Topic: "t", Payload: payload}, nil)
+		}
+	}()
+	readNewGroup := func() {
+		read, later = read+len(later.values), p.read(1, later.next)
+		p.expect("the codes", []kafka.Code{later.code, p.commit("billing", 1, later.next)}, "[0 0]")
+	}
+	c.awaitStatus("its log is FULL")
+	readNewGroup()
+	p.expect("the parent's records", p.commitAll(0), before)
+	for ctx := c.ctx(); read < count; readNewGroup() {
+		c.must(ctx.Err())
+	}
 }

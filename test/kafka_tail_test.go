@@ -28,6 +28,8 @@ func kafkaAfterADeposedParent(t *testing.T, gateway, topic string, writes int) (
 	disk := c.copyDisk(deposed)
 	acknowledged = c.store(nameThatMoves(), 8)
 	c.must(deposed.Start())
+	c.agree()
+	c.command(argv("status --wait --timeout 50s --except disk"))
 	c.splitFirstGroup()
 	putBack()
 	c.must(deposed.RestoreDisk(disk))
