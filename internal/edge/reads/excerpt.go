@@ -16,6 +16,7 @@ import (
 type backlink struct {
 	commit, previous wire.Commit // previous is 0 if the Board knew of none
 	length           uint8       // of the prefix
+	entry            uint32      // where a keptRun has the record, in its Entries
 }
 
 // backlinks are in the order of their records.
@@ -25,13 +26,13 @@ func (b backlinks) from(commit wire.Commit) backlinks {
 	return b[sort.Search(len(b), func(i int) bool { return b[i].commit >= commit }):]
 }
 
-func (b backlinks) previous(commit wire.Commit, prefix []byte) (_ wire.Commit, found bool) {
+func (b backlinks) find(commit wire.Commit, prefix []byte) (_ backlink, found bool) {
 	for b = b.from(commit); len(b) > 0 && b[0].commit == commit; b = b[1:] {
 		if int(b[0].length) == len(prefix) {
-			return b[0].previous, b[0].previous < commit
+			return b[0], b[0].previous < commit
 		}
 	}
-	return 0, false
+	return backlink{}, false
 }
 
 // forgetBacklinks drops those of the records that the feed no longer has.
@@ -55,17 +56,20 @@ func (c *Core) excerpt(r *reader) (sub *subscription) {
 	return sub
 }
 
-// find returns and decodes the record that has a commit number, with the list that has its backlinks. That is empty if the stem lacks it.
-func (s *stem) find(commit wire.Commit, r *wire.Record) (record, backlinks) {
+// find returns and decodes the record that has a commit number, and returns the previous one's of a prefix too.
+func (s *stem) find(commit wire.Commit, prefix []byte, r *wire.Record) (_ record, previous wire.Commit, found bool) {
 	if run := s.subscription.runWith(commit); run != nil {
-		return run.record(commit, r), run.backlinks
+		link, linked := run.backlinks.find(commit, prefix)
+		middle, offset, _ := run.Entries[link.entry:].Next()
+		return recordOf(&run.Run, int(commit-run.Shared.Commit), middle, offset, r), link.previous, linked
 	}
 	rest := s.subscription.above(commit - 1)
-	if len(rest) == 0 || rest[0].commit != commit {
-		return record{}, nil
+	link, linked := s.backlinks.find(commit, prefix)
+	if !linked || len(rest) == 0 || rest[0].commit != commit {
+		return record{}, 0, false
 	}
 	_, _ = r.NextStamped(rest[0].bytes) // the feed has checked it
-	return rest[0], s.backlinks
+	return rest[0], link.previous, true
 }
 
 func (c *Core) excerptOf(s *stem, prefix []byte, after wire.Commit) *subscription {
@@ -76,8 +80,7 @@ func (c *Core) excerptOf(s *stem, prefix []byte, after wire.Commit) *subscriptio
 	var own []record
 	for commit > after {
 		var r wire.Record
-		found, links := s.find(commit, &r)
-		previous, linked := links.previous(commit, prefix)
+		found, previous, linked := s.find(commit, prefix, &r)
 		if !linked || !bytes.HasPrefix(r.Topic, prefix) { // two prefixes may have one hash
 			return nil
 		}

@@ -22,9 +22,8 @@ func lastOf(run *wire.Run) wire.Commit { return run.Shared.Commit + wire.Commit(
 
 // runScratch is space for the prefixes of one run.
 type runScratch struct {
-	hashes  []uint64
-	middles [][]byte
-	topic   []byte
+	hashes []uint64
+	topic  []byte
 }
 
 // shareRun is shareRecord for each record of a run.
@@ -65,42 +64,48 @@ func recordOf(run *wire.Run, i int, middle []byte, offset uint64, r *wire.Record
 
 // keepRun is noteRecord for all of a run.
 func (c *Core) keepRun(sub *subscription, run *wire.Run, to *sharing) {
-	s, scratch, r := sub.stem, &c.feed.scratch, run.Shared
-	links, hashes, middles := make(backlinks, 0, run.Count), scratch.hashes[:0], scratch.middles[:0]
-	for i, entries := 0, run.Entries; i < run.Count; i++ {
-		middle, _, rest := entries.Next()
-		entries, middles, scratch.topic = rest, append(middles, middle), run.Topic.AppendTopic(scratch.topic[:0], middle)
-		for end := len(run.Topic.Before) + 1; end <= len(scratch.topic); end++ {
-			if scratch.topic[end-1] == '/' {
-				links = append(links, backlink{commit: run.Shared.Commit + wire.Commit(i), length: uint8(end)})
-				hashes = append(hashes, c.board.hasher.of(scratch.topic[:end]))
-			}
-		}
+	links, hashes := c.linkRun(run)
+	waiting, r := &c.listeners.byPrefix, run.Shared
+	turnTo := func(commit wire.Commit, entry wire.RunEntries) {
+		middle, _, _ := entry.Next()
+		r.Commit, r.Session, r.Topic = commit, wire.SessionID(commit), run.Topic.AppendTopic(c.feed.scratch.topic[:0], middle)
 	}
-	stand := func(commit wire.Commit) {
-		r.Commit, r.Session, r.Topic = commit, wire.SessionID(commit), run.Topic.AppendTopic(scratch.topic[:0], middles[commit-run.Shared.Commit])
-	}
-	waiting := &c.listeners.byPrefix
 	for i, hash := range hashes {
 		if i%fetchedAtOnce == 0 {
 			waiting.index.Fetch(hashes[i:min(i+fetchedAtOnce, len(hashes))])
 		}
-		if waiting.index.Find(hash, nil) != 0 {
-			stand(links[i].commit)
-			c.wakeListeners(s, waiting.find(hash, r.Topic[:links[i].length]), &r)
+		if link := links[i]; waiting.index.Find(hash, nil) != 0 {
+			turnTo(link.commit, run.Entries[link.entry:])
+			c.wakeListeners(sub.stem, waiting.find(hash, r.Topic[:link.length]), &r)
 		}
 	}
 	c.board.noteAll(hashes, links)
-	stand(lastOf(run))
-	for prefix := range s.prefixesOf(run.Topic.Before) {
-		c.wakeListeners(s, waiting.get(prefix), &r)
+	turnTo(lastOf(run), run.Entries) // any topic will do for the prefixes that all share
+	for prefix := range sub.stem.prefixesOf(run.Topic.Before) {
+		c.wakeListeners(sub.stem, waiting.get(prefix), &r)
 		c.board.note(prefix, r.Commit)
 	}
-	clear(middles)
-	scratch.hashes, scratch.middles = hashes, middles
 	sub.runs, sub.since = append(sub.runs, &keptRun{*run, links}), r.Commit
 	to.bytes += keptRunOverhead + cap(links)*backlinkSize
 	to.took(sub, run.Shared.StampedSize()+len(run.Entries))
+}
+
+// linkRun returns a run's backlinks, which lead nowhere yet, and in scratch space the hashes of their prefixes.
+func (c *Core) linkRun(run *wire.Run) (links backlinks, hashes []uint64) {
+	links, hashes, topic := make(backlinks, 0, run.Count), c.feed.scratch.hashes[:0], c.feed.scratch.topic
+	for commit, entries := run.Shared.Commit, run.Entries; len(entries) > 0; commit++ {
+		middle, _, rest := entries.Next()
+		topic = run.Topic.AppendTopic(topic[:0], middle)
+		for end := len(run.Topic.Before) + 1; end <= len(topic); end++ {
+			if topic[end-1] == '/' {
+				links = append(links, backlink{commit: commit, length: uint8(end), entry: uint32(len(run.Entries) - len(entries))})
+				hashes = append(hashes, c.board.hasher.of(topic[:end]))
+			}
+		}
+		entries = rest
+	}
+	c.feed.scratch = runScratch{hashes, topic}
+	return links, hashes
 }
 
 // runWith returns the run that has a commit number, or nil.
@@ -110,16 +115,6 @@ func (s *subscription) runWith(commit wire.Commit) *keptRun {
 		return nil
 	}
 	return s.runs[at]
-}
-
-// record makes the one that has a commit number.
-func (k *keptRun) record(commit wire.Commit, r *wire.Record) record {
-	i := int(commit - k.Shared.Commit)
-	middle, offset, rest := k.Entries.Next()
-	for range i {
-		middle, offset, rest = rest.Next()
-	}
-	return recordOf(&k.Run, i, middle, offset, r)
 }
 
 // forgetRuns drops those that have any record at or below a commit number.

@@ -190,7 +190,7 @@ func (c *Core) noteRecord(s *stem, r *wire.Record) {
 	for prefix := range s.prefixesOf(r.Topic) {
 		c.wakeListeners(s, c.listeners.byPrefix.get(prefix), r)
 		if previous := c.board.note(prefix, r.Commit); len(prefix) > len(s.prefix) {
-			s.backlinks = push(s.backlinks, backlink{r.Commit, previous, uint8(len(prefix))})
+			s.backlinks = push(s.backlinks, backlink{commit: r.Commit, previous: previous, length: uint8(len(prefix))})
 		}
 	}
 }
