@@ -103,6 +103,7 @@ type heldWakeUp struct {
 	listener *registered
 	flow     uint64
 	since    time.Duration
+	reserved bool // it is part of a broadcast
 }
 
 // releaseStandbys queues the wake-ups whose leads have had their start, and that no wire.Have has called off.
@@ -112,7 +113,11 @@ func (c *Core) releaseStandbys() {
 		start = longStart
 	}
 	for len(*held) > 0 && c.now-(*held)[0].since >= start {
-		if h := held.pop(); h.listener.owed {
+		switch h := held.pop(); {
+		case !h.listener.owed:
+		case h.reserved: // its lead may be waiting for longer still
+			c.reserve.add(h)
+		default:
 			c.queueFor(h.listener.dials).add(h.flow, h.listener, &h.listener.round)
 		}
 	}

@@ -179,17 +179,17 @@ func (c *Core) wakeListeners(s *stem, first *registered, r *wire.Record) {
 }
 
 func (c *Core) oweWakeUp(l *registered, news wire.News, flow uint64, dials bool) {
-	broadcast := news.Seen && !l.standby && c.isBroadcast(flow)
 	if !l.owed {
-		l.round, l.dials, l.ahead = 0, dials, broadcast && !dials && l.rank() == 0
+		l.round, l.dials = 0, dials
 	}
-	switch {
+	broadcast := news.Seen && !l.dials && c.isBroadcast(flow)
+	switch l.ahead = broadcast && l.rank() == 0; {
 	case l.standby:
-		c.listeners.held.push(heldWakeUp{l, flow, c.now})
-	case !broadcast || l.dials || l.rank() == 0:
+		c.listeners.held.push(heldWakeUp{l, flow, c.now, broadcast})
+	case !broadcast || l.ahead:
 		c.queueFor(l.dials).add(flow, l, &l.round)
 	case !l.owed:
-		c.reserve.add(heldWakeUp{l, flow, c.now})
+		c.reserve.add(heldWakeUp{l, flow, c.now, true})
 	}
 	l.news, l.owed = news, true
 }

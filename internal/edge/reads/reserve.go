@@ -8,7 +8,7 @@ import (
 
 // A gateway that has no lead is woken by each of its three edges, and needs only one. Its registrations have consecutive ids,
 // so the edges can rank themselves without a word. In a broadcast each first wakes the third for which it has rank 0.
-// The others' wake-ups wait in the reserve. They take the place of an edge that is slow or gone, and otherwise only cost time.
+// The others' wake-ups wait in the reserve, as do those of standbys. They take the place of an edge that is slow or gone, and otherwise only cost time.
 const (
 	ranks = 3
 	// A flow is a broadcast once so many of its wake-ups wait, or fewer with a low Config.WakeRate, and for as long as it has some in the reserve.
@@ -48,6 +48,10 @@ type uses [sources]float64
 
 var firstUses = uses{fromQueue: 1, fromNewest: 1}
 
+func (u *uses) note(from source, needed bool) {
+	u[from] += (float64(wire.Flag(needed, 1)) - u[from]) / useOver
+}
+
 // cost returns what a wake-up takes of the rate.
 func (u *uses) cost(from source) float64 { return needlessCost + (1-needlessCost)*u[from] }
 
@@ -66,7 +70,7 @@ func (r *reserve) add(h heldWakeUp) {
 	if r.flows == nil {
 		r.flows = map[uint64]int{}
 	}
-	r.lines[h.listener.rank()-1].push(h)
+	r.lines[max(h.listener.rank(), 1)-1].push(h)
 	r.flows[h.flow]++
 	r.count++
 }
@@ -128,6 +132,8 @@ func (c *Core) wakeFromReserve(line *fifo[heldWakeUp], from source) {
 		} else {
 			c.passOver()
 		}
+	} else {
+		c.uses.note(from, false)
 	}
 	if r.count--; r.count == 0 {
 		*r, c.uses[fromNewest] = reserve{}, firstUses[fromNewest]
@@ -146,7 +152,7 @@ func (c *Core) collects(reader uint64, prefix []byte) {
 // answered learns whether a listener's wake-up was needed. It was not if its gateway registers again without having collected here.
 func (c *Core) answered(l *registered, needed bool) {
 	if l.wokenFrom != 0 {
-		c.uses[l.wokenFrom] += (float64(wire.Flag(needed, 1)) - c.uses[l.wokenFrom]) / useOver
+		c.uses.note(l.wokenFrom, needed)
 		l.wokenFrom = 0
 	}
 }

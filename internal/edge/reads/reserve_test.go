@@ -207,3 +207,28 @@ func TestAKeptWakeUpIsRepeatedUnlessItsOwnGatewayConfirmsThatRecord(t *testing.T
 		}
 	}
 }
+
+func TestStandbysDoNotCrowdOutTheLeadsOfABroadcastThatTakesSeconds(t *testing.T) {
+	w := newWorld(t)
+	w.core.wakeRate = newWakeRate(5000)
+	var firsts, standbys []*sleeper
+	for i := range 36_000 {
+		s := new(sleeper)
+		w.core.Listen(w.now, &Registration{Reader: uint64(i), After: w.head(), Lasts: time.Hour, Prefix: fmt.Sprintf("commands/%d/", i), Stem: "commands/", Standby: i%3 != 0}, s)
+		if i%3 == 0 {
+			firsts = append(firsts, s)
+		} else {
+			standbys = append(standbys, s)
+		}
+	}
+	w.pass(time.Second)
+	w.broadcast("first", 0, 18_000)
+	w.pass(1100 * time.Millisecond)
+	w.broadcast("first", 18_000, 36_000)
+	if w.pass(1500 * time.Millisecond); woken(firsts) < len(firsts) || woken(standbys) > len(standbys)/10 {
+		t.Errorf("%d of the first edge's gateways are woken, and %d standbys", woken(firsts), woken(standbys))
+	}
+	if w.pass(3 * time.Second); woken(standbys) < len(standbys) {
+		t.Errorf("only %d standbys are woken in the end", woken(standbys))
+	}
+}

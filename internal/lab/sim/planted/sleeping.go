@@ -19,7 +19,7 @@ var sleepBugs = []bug{
 	{"pacing: the last wake-up of a queue is dropped", edgeWakeQueue, "q.count == 1 {", "q.count <= 2 {"},
 	{"pacing: a flow that has had its turn gets no other", edgeWakeQueue, "		s := f.waiting.pop()\n", "		s := f.waiting.pop()\n		q.count, f.waiting = q.count-len(f.waiting), nil\n"},
 	{"pacing: a wake-up that waits is not told of a newer record", edgeListener, "	l.news, l.owed = news, true", "	if !l.owed {\n		l.news, l.owed = news, true\n	}"},
-	{"pacing: a standby's wake-up is never queued", edgeLead, "h.listener.owed {", "h.listener.owed && false {"},
+	{"pacing: a standby's wake-up is never queued", edgeLead, "case !h.listener.owed:", "case true:"},
 	{"lead: a command is brought from beyond the gateway's place", edgeLead, "request.SetPlace(own.Place)", "request.SetPlace(own.Place.At(l.news.Newest - 1))"},
 }
 
