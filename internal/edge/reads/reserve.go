@@ -24,7 +24,7 @@ const (
 )
 
 // longestReserve is when a wake-up of rank 1 and 2 is overdue. Two dead edges may cost a command 5 s.
-var longestReserve = [ranks - 1]time.Duration{3 * time.Second, 4 * time.Second}
+var longestReserve = [ranks - 1]time.Duration{3 * time.Second, 3500 * time.Millisecond}
 
 type reserve struct {
 	lines [ranks - 1]fifo[heldWakeUp]

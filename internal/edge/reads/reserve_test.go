@@ -2,6 +2,7 @@ package reads
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,7 +13,6 @@ import (
 // that wakes it first, a round trip later, and confirms there after another. It registers again wherever that is asked of it.
 type region struct {
 	edges    []*world
-	frozen   map[int]bool
 	due      map[time.Duration][]func()
 	gateways []*member
 	// datagrams counts both ways, and whenHeard has that count as the last gateway had its command.
@@ -25,6 +25,7 @@ type member struct {
 	prefix  string
 	has     wire.Commit
 	heardAt time.Duration
+	deafTo  []int // edges
 }
 
 type post struct {
@@ -36,7 +37,7 @@ type post struct {
 const memberTrip = 80 * time.Millisecond
 
 func newRegion(t *testing.T, edges, gateways, posts int) *region {
-	r := &region{frozen: map[int]bool{}, due: map[time.Duration][]func(){}}
+	r := &region{due: map[time.Duration][]func(){}}
 	for range edges {
 		r.edges = append(r.edges, newWorld(t))
 	}
@@ -96,7 +97,7 @@ func (p *post) register() {
 
 func (p *post) Tell(m wire.News) {
 	r, core := p.region, p.region.edges[p.edge].core
-	if r.frozen[p.edge] {
+	if slices.Contains(p.deafTo, p.edge) {
 		return
 	}
 	if r.datagrams++; m.Newest > p.has {
@@ -142,20 +143,27 @@ func TestOtherEdgesTakeOverFromASlowOneWhichThenPutsNobodyOff(t *testing.T) {
 	}
 }
 
-func TestAnEdgeThatNeverRunsOutOfItsOwnGatewaysStillStandsInForTwoThatAreFrozen(t *testing.T) {
-	r := newRegion(t, 3, 3000, 3)
-	r.frozen[0], r.frozen[1] = true, true
-	live := r.edges[2]
-	live.core.wakeRate = newWakeRate(5000)
-	began := r.broadcast()
-	for i := len(r.gateways); i < 50_000; i++ {
-		(&post{&member{region: r, number: i, prefix: fmt.Sprintf("commands/%d/", i), has: live.head()}, 2, uint32(3 - i%3)}).register()
+func TestTwoEdgesThatFailAFewGatewaysOfALongBroadcastDelayThemByUnderFiveSeconds(t *testing.T) {
+	r := newRegion(t, 3, 100_000, 3)
+	few := r.gateways[5000:5030]
+	for _, m := range few {
+		m.deafTo = []int{0, 1}
 	}
-	live.broadcast("shed", len(r.gateways), 50_000)
-	r.pass(5 * time.Second)
-	for _, m := range r.gateways {
-		if m.heardAt == 0 || live.core.wakeQueue.count == 0 {
-			t.Fatalf("%v after the commit, gateway %d has heard it at %v, and %d others wait", r.now()-began, m.number, m.heardAt, live.core.wakeQueue.count)
+	for _, w := range r.edges {
+		w.core.wakeRate = newWakeRate(5000)
+	}
+	began := r.now()
+	for sent := 0; r.now() < began+5*time.Second; r.pass(tick) {
+		if r.edges[2].core.wakeQueue.count < 4000 && r.edges[2].core.feed.position == r.edges[2].head() { // as a sender's edge would
+			for _, w := range r.edges {
+				w.broadcast("shed", sent, sent+6*wire.MaxPartRecipients)
+			}
+			sent += 6 * wire.MaxPartRecipients
+		}
+	}
+	for _, m := range few {
+		if m.heardAt == 0 {
+			t.Fatalf("gateway %d has not heard, and %d others have", m.number, r.heard)
 		}
 	}
 }
@@ -228,7 +236,7 @@ func TestStandbysDoNotCrowdOutTheLeadsOfABroadcastThatTakesSeconds(t *testing.T)
 	if w.pass(1500 * time.Millisecond); woken(firsts) < len(firsts) || woken(standbys) > len(standbys)/10 {
 		t.Errorf("%d of the first edge's gateways are woken, and %d standbys", woken(firsts), woken(standbys))
 	}
-	if w.pass(3 * time.Second); woken(standbys) < len(standbys) {
+	if w.pass(4 * time.Second); woken(standbys) < len(standbys) {
 		t.Errorf("only %d standbys are woken in the end", woken(standbys))
 	}
 }

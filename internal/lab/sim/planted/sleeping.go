@@ -27,6 +27,20 @@ var sleepBugs = []bug{
 var sleepUnitBugs = map[bug][]string{
 	{"pacing: a reader's turn does not wake it", "internal/edge/reads/subscription.go", "if r.owed = false; owed {", "if r.owed = false; owed && false {"}: unitTest(
 		"edge/reads", "TestGatewaysThatWaitInAReadTakeTheirTurns"),
+	{"broadcast: a kept wake-up is not repeated", "internal/edge/reads/kept.go", "l.waker.Tell(news); !l.reliable {", "l.waker.Tell(news); false {"}: unitTest(
+		"edge/reads", "TestAKeptWakeUpIsRepeatedUnless"),
+	{"broadcast: an earlier record's confirmation answers a wake-up", "internal/edge/reads/kept.go", "through >= l.after && ", ""}: unitTest(
+		"edge/reads", "TestAKeptWakeUpIsRepeatedUnless"),
+	{"broadcast: the reserve loses its wake-ups", edgeListener, "c.reserve.add(heldWakeUp{l, flow, c.now, true})", "_ = flow"}: unitTest(
+		"edge/reads", "TestOtherEdgesTakeOverFromASlowOne"),
+	{"broadcast: the reserve is never overdue", "internal/edge/reads/reserve.go", "return line, first <= c.now", "return line, false"}: unitTest(
+		"edge/reads", "TestTwoEdgesThatFailAFewGateways"),
+	{"broadcast: an edge that is outrun puts senders off", edgeWakeQueue, "min(max(0, 2*ranks*c.uses[fromQueue]-1), 1)", "1.0"}: unitTest(
+		"edge/reads", "TestOtherEdgesTakeOverFromASlowOne"),
+	{"broadcast: a stem's reader passes over a run", "internal/edge/reads/runs.go", "&keptRun{*run, links}), r.Commit", "&keptRun{*run, links}), sub.since"}: unitTest(
+		"edge/reads", "TestEveryReaderOfARunsTopics"),
+	{"broadcast: a released record is served from its run", "internal/edge/reads/runs.go", "s.runs[0].Shared.Commit <= through", "lastOf(&s.runs[0].Run) <= through"}: unitTest(
+		"edge/reads", "TestARunIsForgottenOnce"),
 	{"lead: a standby that is told of one record forgets the next", edgeLead, "l.owed = l.owed && l.news.Newest > l.after", "l.owed = false"}: unitTest(
 		"edge/reads", "TestAStandbyWakesItsGatewayUnless"),
 	{"lead: the time since the registration counts twice towards a command's life", edgeLead, "own.registeredAt+waited/driftShare)", "own.registeredAt-waited)"}: unitTest(
