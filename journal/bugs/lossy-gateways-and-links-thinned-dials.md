@@ -24,3 +24,15 @@ In traces the two cases differ in the links, and not in the handshakes, which re
 
 **Cost.** Beside lossy gateways, links that begin to lose 4 to 10% are taken for a full interface until five spans have passed, which takes 10 s or more. The paths are never granted over 8%, so links that lose about 15% always are. `TestLinksThatHaveJustTurnedVeryLossyLeaveNoDialUnanswered` is expected to fail.
 If an overload has kept the links lossy for all five spans, or has crept up as slowly, dials are cut only once the links lose up to 20%.
+
+**A surge of dials with a silent loss may be worse.** `0196dda1` and `e5fdf424` ran in turn, three times each, with `--fleet dial --packets 3000 --capacity 400 --steps 0.3:5,3:8,0.3:22 --drain 3`. Other cases ran beside them, on an idle machine of 32 cores. Every audit passed.
+
+| interface | | writes a second | longest gap, s | steady gateways' p99, s | pending at the end |
+|---|---|---|---|---|---|
+| silent | before | 467, 476, 481 | 0.3, 0.6, 1.3 | 3.8, 4.6, 5.4 | 2, 0, 11 |
+| | after | 397, 382, 440 | 0.7, 2.1, 1.9 | 6.4, 6.8, 8.7 | 65, 249, 85 |
+| driver | before | 820, 901, 829 | 0.3, 0.4, 0.7 | 1.0, 1.4, 1.8 | 0 |
+| | after | 884, 794, 867 | 0.6, 0.3, 0.7 | 2.0, 0.9, 1.4 | 0 |
+
+On a busy machine, three pairs with the silent loss and `4cb9b6e4` went the other way: p99s of 11.7, 5.6 and 6.2 s before, and 3.0, 4.3 and 4.3 after. The idle runs were not traced. A likely cause is that the first cut now waits for about ten repeats on the links, where one on each was enough.
+**Not tried:** make that cut on the old sign, and keep it only if the rise follows within a second.

@@ -47,3 +47,6 @@ In `speedsim`, with sound paths and a silent loss, ten seeds carried 0.86 to 0.9
 
 **What remains.** The first cut is still made, since waiting for proof costs a real overload too much. It lasted 1 to 2 s in real runs, 3 to 6 s beside lossy gateways, and up to 12 s on starved processors.
 Where lossy paths and a full interface begin together, the model's busier links carry 0.4 of the capacity in the first 8 s, against 0.4 to 0.6 before.
+
+On an idle machine of 32 cores, `0196dda1` and `e5fdf424` ran in turn, three times each. With `--limit none --steps 0.02:3,0.85:17 --loss 0.02`, the last second with a p99 of over 1 s was none, 3 and 15 before, and 5, none and 5 after. The burst begins at 3.
+With `--limit silent --steps 0.5:3,2:7,0.5:10` they carried 17.4 to 18.3 thousand writes a second before, and 17.9 to 18.2 after. Steady gateways' p99 was 1.0 to 1.4 s, and 1.2 to 1.3.
