@@ -2,6 +2,8 @@ package speedsim
 
 import (
 	"cmp"
+	"math"
+	"math/rand/v2"
 	"time"
 )
 
@@ -73,25 +75,46 @@ func lasts(bytes int, rate float64) time.Duration { return time.Duration(float64
 // cost converts nanoseconds at scale 1 into the time of a processor of normal speed.
 func (w *world) cost(nanoseconds float64) time.Duration { return time.Duration(nanoseconds / w.scale) }
 
-// runnable returns the first time, from t on, at which the processor runs.
-func (m *machine) runnable(t time.Duration) time.Duration {
-	if m.share == 0 || t%m.period < m.slice() {
-		return t
+// A core runs the tasks of a process, or one of its lanes.
+type core uint64
+
+const lockCore core = 0
+
+// runs returns the first stretch of time, from t on, in which a core of a slowed machine runs.
+func (m *machine) runs(c core, t time.Duration) (from, to time.Duration) {
+	n := t / m.period
+	if !m.w.fitful {
+		slice := max(1, time.Duration(m.share*float64(m.period)))
+		if t%m.period >= slice {
+			n++
+		}
+		return max(t, n*m.period), n*m.period + slice
 	}
-	return t - t%m.period + m.period
+	for float64(rand.NewPCG(math.Float64bits(m.speed)+uint64(c), uint64(n)).Uint64()) >= m.share*math.MaxUint64 {
+		n++
+	}
+	return max(t, n*m.period), (n + 1) * m.period
 }
 
-func (m *machine) slice() time.Duration { return max(1, time.Duration(m.share*float64(m.period))) }
-
-// finish returns when work that is ready at t ends, on a core of its own.
-func (m *machine) finish(t, work time.Duration) time.Duration {
-	t, work = m.runnable(t), time.Duration(float64(work)/m.speed)
-	if m.share == 0 {
-		return t + work
+// runnable returns the first time, from t on, at which a core runs.
+func (m *machine) runnable(c core, t time.Duration) time.Duration {
+	if m.share != 0 {
+		t, _ = m.runs(c, t)
 	}
-	work += t % m.period
-	periods := int64(work / m.slice())
-	return t - t%m.period + time.Duration(periods)*m.period + work%m.slice()
+	return t
+}
+
+// finish returns when work that is ready at t ends.
+func (m *machine) finish(c core, t, work time.Duration) time.Duration {
+	work = time.Duration(float64(work) / m.speed)
+	for m.share != 0 {
+		from, to := m.runs(c, t)
+		if work < to-from {
+			return from + work
+		}
+		t, work = to, work-(to-from)
+	}
+	return t + work
 }
 
 // A process is one run of a program. Its tasks hold its lock, so they run one at a time.
@@ -130,12 +153,12 @@ func (p *process) enter(cost time.Duration, run func()) {
 func (p *process) runTasks() {
 	p.scheduled = true
 	for p.tasks.len() > 0 && !p.dead && !p.paused {
-		if start := p.runnable(max(p.w.now, p.busyUntil)); start > p.w.now {
+		if start := p.runnable(lockCore, max(p.w.now, p.busyUntil)); start > p.w.now {
 			p.w.at(start, p.wake)
 			return
 		}
 		t := p.tasks.pop()
-		p.busyUntil = p.finish(p.w.now, t.cost)
+		p.busyUntil = p.finish(lockCore, p.w.now, t.cost)
 		t.run()
 	}
 	p.scheduled = false

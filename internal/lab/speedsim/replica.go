@@ -53,7 +53,7 @@ func (r *replicaHost) start() {
 	w, p := r.w, r.spawn()
 	r.peers, r.applied = make([]*peer, r.replicas), 0
 	for i := range r.lanes {
-		r.lanes[i] = &lane{host: r, process: p}
+		r.lanes[i] = &lane{host: r, process: p, core: core(1 + i)}
 	}
 	config := replica.Config{DiskBudget: diskBudget, Limits: broker.DefaultLimits(), Wall: w.wall, Witness: r.witness}
 	config.Index, config.Replicas, config.CheckpointBytes = r.index, r.replicas, int64(checkpointBytes*w.scale)
@@ -164,7 +164,7 @@ func (r *replicaHost) Run(lane vsr.Lane, work, done func()) { r.lanes[lane].add(
 
 // Spawn implements replica.Host.
 func (r *replicaHost) Spawn(work, done func()) {
-	(&lane{host: r, process: r.process}).add(job{work, done})
+	(&lane{host: r, process: r.process, core: core(1 + vsr.Lanes)}).add(job{work, done})
 }
 
 type job struct{ work, done func() }
@@ -174,6 +174,7 @@ type job struct{ work, done func() }
 type lane struct {
 	host    *replicaHost
 	process *process
+	core    core
 	jobs    fifo[job]
 	busy    bool
 }
@@ -200,7 +201,7 @@ func (l *lane) begin() {
 	j.work()
 	u := r.usage
 	cost := eventCost + w.cost(u.applied.applyCost()+diskByteCost*float64(u.handled))
-	w.at(r.finish(w.now, cost), func() { l.useDevice(u, j.done) })
+	w.at(r.finish(l.core, w.now, cost), func() { l.useDevice(u, j.done) })
 }
 
 func (l *lane) useDevice(u usage, done func()) {

@@ -67,6 +67,9 @@ type world struct {
 
 	// knowTrips has the gateways that ran before remember their round trips, as a drill's warm ones do.
 	knowTrips bool
+	// fitful has a slowed machine lose each core by itself, for whole periods drawn at random, as on a busy host.
+	// Otherwise all its cores stop together, for the same part of every period.
+	fitful bool
 	// losesLargePackets, if set, says between which replicas only control messages pass.
 	losesLargePackets func(from, to *replicaHost) bool
 }
