@@ -55,7 +55,7 @@ func (r *replicaHost) start() {
 	for i := range r.lanes {
 		r.lanes[i] = &lane{host: r, process: p, core: core(1 + i)}
 	}
-	config := replica.Config{DiskBudget: diskBudget, Limits: broker.DefaultLimits(), Wall: w.wall, Witness: r.witness}
+	config := replica.Config{DiskBudget: diskBudget, Limits: broker.DefaultLimits(), Wall: w.wall, Witness: r.witness, Preferred: w.preferred}
 	config.Index, config.Replicas, config.CheckpointBytes = r.index, r.replicas, int64(checkpointBytes*w.scale)
 	config.Limits.Sessions, config.Limits.KeepBytes = w.scenario.TableCap, diskBudget/4
 	config.Limits.Receipts = max(1024, int(float64(config.Limits.Receipts)*w.scale))

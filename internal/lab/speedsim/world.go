@@ -33,6 +33,7 @@ type Options struct {
 	Replicas int // 5
 	Edges    int // 10 at scale 1, and fewer in proportion, but at least leastEdges
 
+	preferred    *int         // if set, the replica that should lead
 	pendingBytes int          // if set, replaces each edge's edge.DefaultMaxPendingBytes
 	prepare      func(*world) // if set, a test adds its own faults or checks
 }
@@ -65,6 +66,7 @@ type world struct {
 	ring      *seal.Ring
 	meter     *meter
 
+	preferred *int
 	// knowTrips has the gateways that ran before remember their round trips, as a drill's warm ones do.
 	knowTrips bool
 	// fitful has a slowed machine lose each core by itself, for whole periods drawn at random, as on a busy host.
@@ -86,7 +88,7 @@ func Run(s *scenario.Scenario, o Options) (report *Report, err error) {
 	if err = checkSupported(s); err != nil {
 		return nil, err
 	}
-	w := &world{scenario: s, scale: o.Scale, rand: rand.New(rand.NewPCG(s.Seed, 0x73_7065_6564))}
+	w := &world{scenario: s, scale: o.Scale, preferred: o.preferred, rand: rand.New(rand.NewPCG(s.Seed, 0x73_7065_6564))}
 	defer func() {
 		switch p := recover().(type) {
 		case nil:

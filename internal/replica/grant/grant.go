@@ -46,6 +46,10 @@ const (
 	// So it is measured too after cutRounds have held writes back, and after twice as many each time that it is found as it was.
 	cutRounds, mostCutRounds = 16, 256
 
+	// A process that is kept from running makes trips long without any queue, and the pipeline must hold what arrives meanwhile.
+	// An entry is handed on several times in each process, so it may meet pausesInTrip pauses. Those count up to mostPausing.
+	pausesInTrip, mostPausing = 3, 150 * time.Millisecond
+
 	// The primary takes about one small batch in each batchEvery, from all edges together.
 	batchEvery = 200 * time.Microsecond
 
@@ -86,6 +90,8 @@ type Controller struct {
 	Pipeline int
 	// Groups is how many groups share the machines, if that is known.
 	Groups int
+	// Hesitation is how long the pauses are of the processes that an entry must pass.
+	Hesitation time.Duration
 
 	shares []*Share
 	empty  time.Duration // a trip through the empty pipeline; 0 at first
@@ -166,7 +172,7 @@ func (c *Controller) Passed(now, trip time.Duration) {
 // wanted returns the trip that is aimed for. A pipeline that takes over Slack/2 even when empty crosses
 // sites or slow disks. Its usual trip can be twice its quickest with no queue at all, so it gets more slack.
 func (c *Controller) wanted() time.Duration {
-	return c.empty + c.empty/4 + Slack + 2*min(max(c.empty-Slack/2, 0), Slack)
+	return c.empty + c.empty/4 + Slack + 2*min(max(c.empty-Slack/2, 0), Slack) + min(pausesInTrip*c.Hesitation, mostPausing)
 }
 
 func (c *Controller) measure() {

@@ -143,8 +143,17 @@ func (m *Monitor) Spend(source, bytes int) {
 	}
 }
 
+// relieves reports whether this replica is the first that could take the place of a straggler for which writes queue, and a source has time to spare meanwhile.
+func (m *Monitor) relieves(source int) bool {
+	straggler := m.ofPrimary.straggler
+	return straggler >= 0 && source != straggler && source != m.self && m.turn(source) != 0 && m.writesQueue() && m.nearestLaggard() == m.self
+}
+
 // paced is false while no quorum is in step, since commits then wait for the catching up itself.
 func (m *Monitor) paced(source int) bool {
+	if m.relieves(source) {
+		return false
+	}
 	margin := m.margin()
 	if m.InStep(m.self) && !m.own.keepsUp {
 		margin-- // it has only just heard of the commits that it lacks, so its lag does not show yet

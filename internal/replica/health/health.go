@@ -56,12 +56,15 @@ type Monitor struct {
 
 	milestones milestones
 	lateTicks  average // the share of the time in which this process did not run
+	pauses     average // see hesitate
 	busy       average // the share in which it was applying entries
 	longBusy   average // likewise, over busyMemory
 	longWork   average // workRate, with the memory of longBusy
 	logRate    average // the bytes that it applies in a second
 	workRate   average // and the work
 	order      []int   // the replicas, best first
+
+	quorumHesitation time.Duration
 
 	history    history
 	term       term // of this replica as the primary
@@ -80,6 +83,7 @@ type replica struct {
 	trend    trend
 	path     path
 	fullLink fullLink
+	delay    average       // its Awaited
 	trail    average       // how many entries it is behind the end of the log
 	ailingTo time.Duration // until then it is remembered as having been slow
 	showing  showing
@@ -109,6 +113,7 @@ func New(config Config, now time.Duration) *Monitor {
 	m.background.rate, m.background.credit = mostRate, mostRate*backgroundWait.Seconds()
 	m.history.queuedAt, m.history.calmAt = now-calmAfter, now
 	m.own.firstLaggard, m.ofPrimary.firstLaggard = -1, -1
+	m.own.straggler, m.ofPrimary.straggler = -1, -1
 	m.background.leastRate = float64(config.LeastRate)
 	if config.Preferred != nil {
 		m.preferred = *config.Preferred
@@ -147,6 +152,7 @@ func (m *Monitor) observe(r *vsr.Replica, local Local) {
 	m.own = report{
 		linked: local.Linked, edges: min(local.Edges, mostEdges), lossy: local.Lossy, full: local.Full, crowded: local.Crowded, disk: local.Disk, starved: m.starved(before.Rest), keepsUp: m.InStep(m.self) && r.Sight(m.self).Head >= m.outlook.Commit,
 		readers: local.Readers, succession: m.succession(), firstLaggard: m.firstLaggard(), linkQueue: m.linkQueue(), busy: float64(max(m.busy, m.longBusy)),
+		hesitation: m.hesitate(before.Rest), straggler: -1,
 	}
 	m.logRate.add(float64(m.outlook.AppliedBytes-before.AppliedBytes)/m.elapsed.Seconds(), m.elapsed, slowly)
 	work := m.outlook.AppliedBytes - before.AppliedBytes + numberWork*(m.outlook.AppliedNumbers-before.AppliedNumbers)
@@ -161,6 +167,9 @@ func (m *Monitor) observe(r *vsr.Replica, local Local) {
 		p.Sight = r.Sight(i)
 		p.report = readNote(p.Note)
 		p.path.observe(m.now, &p.Sight)
+	}
+	if m.leading() {
+		m.quorumHesitation, m.own.straggler = m.watchQuorum()
 	}
 	m.replicas[m.self].report = m.own
 	m.compareReach()
@@ -185,12 +194,14 @@ type report struct {
 	disk                  Disk
 	linkQueue             time.Duration // see link.go
 	busy                  float64       // the share of the time in which it applies entries
+	hesitation            time.Duration // see quorum.go
 
 	// These count only from a primary.
 	rate         float64       // the work that it carries in a second
 	wait         time.Duration // how much longer than its quickest commit writes wait for it
 	succession   uint64        // four bits for each replica's place in the order to lead
 	firstLaggard int           // or -1
+	straggler    int           // likewise
 }
 
 // How well the edges reach a replica, worst first.
@@ -200,8 +211,14 @@ const (
 	reached
 )
 
-// The count of edges has ten bits of a note's last number.
-const edgesShift, mostEdges = 32, 1<<10 - 1
+// A note's last number has these, from its top:
+//
+//	| disk 16 | hesitation 6 | edges 10 | straggler 4 | succession 20 | flags 4 | first laggard 4 |
+const (
+	hesitationShift, mostHesitation, hesitationUnit = 42, 1<<6 - 1, 2 * time.Millisecond
+	edgesShift, mostEdges                           = 32, 1<<10 - 1
+	stragglerShift                                  = 28
+)
 
 func (r *report) reach() int {
 	switch {
@@ -246,6 +263,7 @@ func (m *Monitor) compareReach() {
 func (m *Monitor) Note() vsr.Note {
 	r := &m.own
 	packed := r.disk.pack() | uint64(r.edges)<<edgesShift | r.succession<<8 | uint64(r.firstLaggard+1)
+	packed |= uint64(min(r.hesitation/hesitationUnit, mostHesitation))<<hesitationShift | uint64(r.straggler+1)<<stragglerShift
 	if r.keepsUp {
 		packed |= 1 << 7
 	}
@@ -281,6 +299,7 @@ func readNote(n vsr.Note) report {
 		succession: n.Numbers[3] >> 8, firstLaggard: int(n.Numbers[3]&15) - 1, keepsUp: n.Numbers[3]&(1<<7) != 0,
 		crowded: n.Numbers[3]&(1<<6) != 0, lossy: n.Numbers[3]&(1<<5) != 0, disk: unpackDisk(n.Numbers[3]),
 		edges: int(n.Numbers[3] >> edgesShift & mostEdges), linkQueue: n.LinkQueue, busy: n.Applying.Seconds(),
+		hesitation: time.Duration(n.Numbers[3]>>hesitationShift&mostHesitation) * hesitationUnit, straggler: int(n.Numbers[3]>>stragglerShift&15) - 1,
 	}
 }
 

@@ -173,8 +173,10 @@ func (m *Monitor) backupToTry() int {
 			candidates++
 		}
 	}
-	// While the quorum waits for its disks, or for a backup that is behind, another primary would wait too.
-	queued := m.writesQueue() && candidates >= m.quorum()-1 && m.shortOf() != OfDisk
+	// While the quorum waits for its disks, or for one member that is slow or behind, another primary would wait too.
+	// That is not so while they wait for this one's processor, of which a backup needs less.
+	ownFault := m.shortOf() == OfProcessor || m.firstCandidate(m.steadier) >= 0
+	queued := m.writesQueue() && (ownFault || candidates >= m.quorum()-1 && m.own.straggler < 0 && m.shortOf() != OfDisk)
 	t.waited.add(queued, m.elapsed)
 	// Nor is one tried on the off chance while this one has time to spare.
 	hopeful := func(i int) bool { return t.waited.lasted(m.doubt(i)) }
@@ -227,9 +229,11 @@ func (m *Monitor) firstCandidate(ok func(i int) bool) int {
 func (m *Monitor) candidate(i int) bool {
 	p := &m.replicas[i]
 	current := p.inStep() || p.Degraded && p.keepsUp && p.Lag < slowly
-	return i != m.self && current && p.Able &&
+	return i != m.self && current && p.Able && !p.hesitatesMore(&m.own) &&
 		(!p.starved || m.own.starved) && p.reach() >= m.own.reach() && (!p.full || m.own.full)
 }
+
+func (m *Monitor) steadier(i int) bool { return m.own.hesitatesMore(&m.replicas[i].report) }
 
 func (m *Monitor) fallsShortOf(i int) bool {
 	return m.own.rate < fallShare*float64(m.replicas[i].showing.promise)
@@ -293,9 +297,9 @@ func (m *Monitor) fitterBackup() (heir int, cause string) {
 		cause = Lagging
 	case own.starved:
 		cause = Starved
-		// With a site lost, every commit will still need this replica. But a backup has far less to do.
-		if m.liveBackups() < need {
-			need, lasting = need-1, false
+		// With a site lost, or two backups behind, every commit will still need this replica. But a backup has far less to do.
+		if count := m.backupsInStep(); count < need {
+			need, lasting = count, false
 		}
 	default:
 		return -1, ""
@@ -315,9 +319,9 @@ func (m *Monitor) fitterBackup() (heir int, cause string) {
 	return heir, cause
 }
 
-func (m *Monitor) liveBackups() (count int) {
+func (m *Monitor) backupsInStep() (count int) {
 	for i := range m.replicas {
-		if p := &m.replicas[i]; i != m.self && p.Live && p.Member {
+		if i != m.self && m.InStep(i) {
 			count++
 		}
 	}

@@ -63,6 +63,8 @@ type Sight struct {
 	Done     Op   // it has synced and applied the log through here
 	Unsynced Op   // how many entries wait for its disk
 	Hears    uint64
+	// Awaited is set at a primary. It is the age of the oldest entry that the replica has yet to sync, of those in memory.
+	Awaited time.Duration
 	// These two are set only in its sight of itself. See paths.go.
 	Outreached bool          // it is hindered, and a peer that could lead is not
 	Blocked    bool          // it is hindered just now, and not only by doubts
@@ -83,7 +85,7 @@ func (r *Replica) Sight(i int) Sight {
 		return Sight{
 			Live: true, Member: r.member(), Leading: r.mode == leading, Governed: !r.complaining(), Able: r.able(),
 			Stalled: r.diskStalled(), Roomless: r.roomless(), Head: r.log.head().Op, Done: r.done(), Unsynced: r.log.head().Op - r.writer.synced,
-			Outreached: r.outreached(), Blocked: r.blocked(),
+			Outreached: r.outreached(), Blocked: r.blocked(), Awaited: r.awaited(r.writer.synced),
 		}
 	}
 	p := &r.peers[i]
@@ -91,11 +93,19 @@ func (r *Replica) Sight(i int) Sight {
 	s := Sight{
 		Live: r.live(i), Member: p.Member, Leading: p.Leading && current, Governed: current && !p.Complaining,
 		Able: p.Able, Stalled: p.Stalled, Roomless: p.Roomless, Head: p.Head.Op, Done: p.Done, Hears: p.Hears, Trip: p.distance(&r.cfg), Trips: p.trip.all, Note: p.Note,
+		Awaited: r.awaited(r.primary.acked[i]),
 	}
 	if p.Acked > 0 {
 		s.Unsynced = p.Head.Op - min(p.Acked, p.Head.Op)
 	}
 	return s
+}
+
+func (r *Replica) awaited(synced Op) time.Duration {
+	if r.mode != leading {
+		return 0
+	}
+	return r.age(synced + 1)
 }
 
 // An Outlook is how far the log has got, as one replica knows.

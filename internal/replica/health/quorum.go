@@ -1,0 +1,58 @@
+package health
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// A commit waits for the replicas that sync an entry first, whether or not they keep up with applying it.
+// Only the primary sees which those are.
+
+const (
+	// Ticks are at most longestPeriod apart, except at rest.
+	longestPeriod = 10 * time.Millisecond
+	// A member of the quorum straggles when it takes straggleFactor times as long over an entry as any other, and noticeableQueue more.
+	straggleFactor = 2
+	// A replica hesitates more than another from noticeablePause on, if its pauses are hesitantFactor times as long.
+	noticeablePause, hesitantFactor = 6 * time.Millisecond, 3
+)
+
+// hesitate follows how long the pause is that a random moment falls into.
+func (m *Monitor) hesitate(rest time.Duration) time.Duration {
+	m.pauses.add(float64(max(0, m.elapsed-max(rest, longestPeriod))), m.elapsed, slowly)
+	return time.Duration(m.pauses)
+}
+
+func (r *report) hesitatesMore(other *report) bool {
+	return r.hesitation >= max(noticeablePause, hesitantFactor*other.hesitation)
+}
+
+// watchQuorum finds how much the replicas hesitate that commits wait for, and which of them straggles, or -1.
+func (m *Monitor) watchQuorum() (hesitation time.Duration, straggler int) {
+	order := make([]int, 0, vsr.MaxReplicas)
+	for i := range m.replicas {
+		p := &m.replicas[i]
+		p.delay.add(float64(p.Awaited), m.elapsed, quickly)
+		order = append(order, i)
+	}
+	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(m.replicas[a].delay, m.replicas[b].delay) })
+	order = order[:m.quorum()]
+	for _, i := range order {
+		if i != m.self {
+			hesitation = max(hesitation, m.replicas[i].hesitation)
+		}
+	}
+	straggler = order[len(order)-1]
+	// A backup's delay includes the primary's link, so only another backup's is a measure for it.
+	alone := straggler != m.self && len(order) == 2 && order[0] == m.self
+	if alone || m.replicas[straggler].delay < straggleFactor*m.replicas[order[len(order)-2]].delay+average(noticeableQueue) {
+		straggler = -1
+	}
+	return m.own.hesitation + hesitation, straggler
+}
+
+// Hesitation returns, at a primary, the length of the pauses in which it and the backups that it waits for are kept from running.
+func (m *Monitor) Hesitation() time.Duration { return m.quorumHesitation }
