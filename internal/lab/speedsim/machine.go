@@ -78,11 +78,18 @@ func (w *world) cost(nanoseconds float64) time.Duration { return time.Duration(n
 // A core runs the tasks of a process, or one of its lanes.
 type core uint64
 
-const lockCore core = 0
+const (
+	lockCore core = 0
+	// A sync passes through syncHops threads of the kernel, each on a core from kernelCores on.
+	kernelCores, syncHops = 100, 4
+)
 
 // runs returns the first stretch of time, from t on, in which a core of a slowed machine runs.
 func (m *machine) runs(c core, t time.Duration) (from, to time.Duration) {
 	n := t / m.period
+	if m.w.io && c < kernelCores {
+ return t, t+time.Hour
+}
 	if !m.w.fitful {
 		slice := max(1, time.Duration(m.share*float64(m.period)))
 		if t%m.period >= slice {

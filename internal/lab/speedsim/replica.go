@@ -218,7 +218,13 @@ func (l *lane) useDevice(u usage, done func()) {
 		w.at(r.device, func() { l.useDevice(u, done) })
 		return
 	}
-	w.at(r.device+time.Duration(u.syncs)*syncDelay, func() { l.end(done) })
+	end := r.device + time.Duration(u.syncs)*syncDelay
+	if w.fitful && u.syncs > 0 {
+		for hop := range core(syncHops) {
+			end = r.runnable(kernelCores+hop, end)
+		}
+	}
+	w.at(end, func() { l.end(done) })
 }
 
 func (l *lane) end(done func()) {

@@ -72,6 +72,7 @@ type world struct {
 	// fitful has a slowed machine lose each core by itself, for whole periods drawn at random, as on a busy host.
 	// Otherwise all its cores stop together, for the same part of every period.
 	fitful bool
+io bool
 	// losesLargePackets, if set, says between which replicas only control messages pass.
 	losesLargePackets func(from, to *replicaHost) bool
 }

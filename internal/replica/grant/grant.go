@@ -12,7 +12,9 @@ package grant
 
 import (
 	"cmp"
+	"os"
 	"slices"
+	"strconv"
 	"time"
 )
 
@@ -58,6 +60,9 @@ const (
 	heavyRate = 48 << 20
 )
 
+var K, _ = strconv.ParseFloat(os.Getenv("K"), 64)
+var J, _ = strconv.ParseFloat(os.Getenv("J"), 64)
+
 // A Share is what the Controller knows of one edge. The zero Share has no grant yet.
 type Share struct {
 	bytes  float64 // its grant
@@ -98,6 +103,7 @@ type Controller struct {
 
 	began    time.Duration // this round
 	quickest time.Duration // trip in it; 0 at first
+	before, jitter time.Duration
 	rounds   int           // since empty was measured
 	slow     int           // of those, the latest in a row that were too slow
 	cuts     int           // of those, all that were slower than wanted while writes waited
@@ -157,7 +163,12 @@ func (c *Controller) Passed(now, trip time.Duration) {
 	}
 	if c.measuring > 0 {
 		c.measure()
+c.before = 0
 	} else {
+if c.before > 0 {
+c.jitter += ((c.quickest-c.before).Abs()-c.jitter)/8
+}
+c.before = c.quickest
 		c.empty = min(c.empty, c.quickest)
 		c.resize(now)
 	}
@@ -172,7 +183,7 @@ func (c *Controller) Passed(now, trip time.Duration) {
 // wanted returns the trip that is aimed for. A pipeline that takes over Slack/2 even when empty crosses
 // sites or slow disks. Its usual trip can be twice its quickest with no queue at all, so it gets more slack.
 func (c *Controller) wanted() time.Duration {
-	return c.empty + c.empty/4 + Slack + 2*min(max(c.empty-Slack/2, 0), Slack) + min(pausesInTrip*c.Hesitation, mostPausing)
+	return c.empty + c.empty/4 + Slack + 2*min(max(c.empty-Slack/2, 0), Slack) + min(time.Duration(K*float64(c.Hesitation)+J*float64(max(0, c.jitter-Slack/2))), mostPausing)
 }
 
 func (c *Controller) measure() {
