@@ -13,6 +13,7 @@ import (
 type fewGateways struct {
 	gateways, seed int
 	busy           bool // every replica runs for only a part of the time
+	preferred      *int
 }
 
 func (f fewGateways) run(t *testing.T, seconds int, events string) *Report {
@@ -37,7 +38,7 @@ transport = "tls"
 	if err != nil {
 		t.Fatal(err)
 	}
-	r, err := Run(s, Options{Replicas: 3 + f.seed&2, Edges: 1 + f.seed&1})
+	r, err := Run(s, Options{Replicas: 3 + f.seed&2, Edges: 1 + f.seed&1, preferred: f.preferred})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -58,7 +59,7 @@ func eachFewGateways(t *testing.T, seeds int, test func(*testing.T, fewGateways)
 			t.Run(fmt.Sprintf("%d gateways, busy=%v", gateways, busy), func(t *testing.T) {
 				t.Parallel()
 				for seed := 1; seed <= seeds; seed++ {
-					test(t, fewGateways{gateways, seed, busy})
+					test(t, fewGateways{gateways: gateways, seed: seed, busy: busy})
 				}
 			})
 		}
@@ -72,6 +73,18 @@ func TestAPrimaryWhoseLinkIsFullGivesWayHoweverFewWritesWait(t *testing.T) {
 			t.Errorf("seed %d: the primary changed at %.1f s", f.seed, r.Takeovers)
 		}
 	})
+}
+
+// Its link carries what a backup needs, so nothing shows against it once it has given way.
+func TestAPreferredReplicaWhoseLinkWasFullIsNotSoonGivenThePartBack(t *testing.T) {
+	slow.Skip(t)
+	t.Parallel()
+	events := "[[event]]\nat = 2\naction = \"cap\"\ntarget = \"primary\"\nrate = 4.4e6\nlength = inf\n"
+	for _, seed := range []int{2, 3} { // these have five replicas
+		if r := (fewGateways{gateways: 6, seed: seed, preferred: new(1)}).run(t, 40, events); len(r.Takeovers) != 1 {
+			t.Errorf("seed %d: the primary changed at %.1f s", seed, r.Takeovers)
+		}
+	}
 }
 
 func TestAPrimaryStaysWhenAnotherWouldMeetTheSameLimit(t *testing.T) {

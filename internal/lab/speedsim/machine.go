@@ -87,9 +87,9 @@ const (
 // runs returns the first stretch of time, from t on, in which a core of a slowed machine runs.
 func (m *machine) runs(c core, t time.Duration) (from, to time.Duration) {
 	n := t / m.period
-	if m.w.io && c < kernelCores {
- return t, t+time.Hour
-}
+	if m.w.onlyKernel && c < kernelCores {
+		return t, t + time.Hour
+	}
 	if !m.w.fitful {
 		slice := max(1, time.Duration(m.share*float64(m.period)))
 		if t%m.period >= slice {

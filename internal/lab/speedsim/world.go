@@ -72,7 +72,8 @@ type world struct {
 	// fitful has a slowed machine lose each core by itself, for whole periods drawn at random, as on a busy host.
 	// Otherwise all its cores stop together, for the same part of every period.
 	fitful bool
-io bool
+	// onlyKernel spares the process's own cores, so that only its syncs are late.
+	onlyKernel bool
 	// losesLargePackets, if set, says between which replicas only control messages pass.
 	losesLargePackets func(from, to *replicaHost) bool
 }

@@ -12,9 +12,7 @@ package grant
 
 import (
 	"cmp"
-	"os"
 	"slices"
-	"strconv"
 	"time"
 )
 
@@ -49,7 +47,7 @@ const (
 	cutRounds, mostCutRounds = 16, 256
 
 	// A process that is kept from running makes trips long without any queue, and the pipeline must hold what arrives meanwhile.
-	// An entry is handed on several times in each process, so it may meet pausesInTrip pauses. Those count up to mostPausing.
+	// An entry is handed on several times, and waits for the sync before its own, so it may meet pausesInTrip pauses. Those count up to mostPausing.
 	pausesInTrip, mostPausing = 3, 150 * time.Millisecond
 
 	// The primary takes about one small batch in each batchEvery, from all edges together.
@@ -59,9 +57,6 @@ const (
 	// The primary must send each byte twice unless edges send copies, and twice that rate fills 1 Gbit/s.
 	heavyRate = 48 << 20
 )
-
-var K, _ = strconv.ParseFloat(os.Getenv("K"), 64)
-var J, _ = strconv.ParseFloat(os.Getenv("J"), 64)
 
 // A Share is what the Controller knows of one edge. The zero Share has no grant yet.
 type Share struct {
@@ -103,7 +98,6 @@ type Controller struct {
 
 	began    time.Duration // this round
 	quickest time.Duration // trip in it; 0 at first
-	before, jitter time.Duration
 	rounds   int           // since empty was measured
 	slow     int           // of those, the latest in a row that were too slow
 	cuts     int           // of those, all that were slower than wanted while writes waited
@@ -163,12 +157,7 @@ func (c *Controller) Passed(now, trip time.Duration) {
 	}
 	if c.measuring > 0 {
 		c.measure()
-c.before = 0
 	} else {
-if c.before > 0 {
-c.jitter += ((c.quickest-c.before).Abs()-c.jitter)/8
-}
-c.before = c.quickest
 		c.empty = min(c.empty, c.quickest)
 		c.resize(now)
 	}
@@ -183,7 +172,7 @@ c.before = c.quickest
 // wanted returns the trip that is aimed for. A pipeline that takes over Slack/2 even when empty crosses
 // sites or slow disks. Its usual trip can be twice its quickest with no queue at all, so it gets more slack.
 func (c *Controller) wanted() time.Duration {
-	return c.empty + c.empty/4 + Slack + 2*min(max(c.empty-Slack/2, 0), Slack) + min(time.Duration(K*float64(c.Hesitation)+J*float64(max(0, c.jitter-Slack/2))), mostPausing)
+	return c.empty + c.empty/4 + Slack + 2*min(max(c.empty-Slack/2, 0), Slack) + min(pausesInTrip*c.Hesitation, mostPausing)
 }
 
 func (c *Controller) measure() {

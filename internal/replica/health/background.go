@@ -74,7 +74,7 @@ func (m *Monitor) pace() {
 		}
 	}
 	// The writes may be queueing for a slow member of the quorum, whose place this one could take. So it must gain.
-	if m.writesQueue() && m.workRate > 0 && m.nearestLaggard() == m.self {
+	if m.isAwaited() && m.workRate > 0 {
 		least = max(least, m.ofPrimary.rate*float64(m.logRate/m.workRate)/fallShare)
 	}
 	a.rate, a.spent = min(max(a.rate, least), mostRate), 0
@@ -118,6 +118,9 @@ func (m *Monitor) nearestLaggard() int {
 	return nearest
 }
 
+// isAwaited reports whether writes queue, and this is the laggard that could first join the quorum.
+func (m *Monitor) isAwaited() bool { return m.writesQueue() && m.nearestLaggard() == m.self }
+
 // needed reports whether commits wait for a replica: it is the primary, or one of the first
 // backups that make a quorum with it.
 func (m *Monitor) needed(i int) bool {
@@ -143,10 +146,10 @@ func (m *Monitor) Spend(source, bytes int) {
 	}
 }
 
-// relieves reports whether this replica is the first that could take the place of a straggler for which writes queue, and a source has time to spare meanwhile.
+// relieves reports whether this replica could take the place of a straggler, and a source has time to spare while it waits for that one.
 func (m *Monitor) relieves(source int) bool {
 	straggler := m.ofPrimary.straggler
-	return straggler >= 0 && source != straggler && source != m.self && m.turn(source) != 0 && m.writesQueue() && m.nearestLaggard() == m.self
+	return straggler >= 0 && source != straggler && source != m.self && m.turn(source) != 0 && m.isAwaited()
 }
 
 // paced is false while no quorum is in step, since commits then wait for the catching up itself.

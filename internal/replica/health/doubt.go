@@ -36,6 +36,7 @@ func (m *Monitor) doubt(i int) time.Duration {
 		return never
 	case applying && (p.busy >= similarBusy*own.busy || m.outlook.Checkpointing), // the backup writes checkpoints too
 		own.linkQueue >= noticeableQueue && own.linkQueue < freerFactor*p.linkQueue,
+		p.hesitatesMore(own),
 		m.linksUnmeasured(),
 		own.linkQueue >= fullLinkQueue && m.anyLinkWouldFill(),
 		m.shortOf() == OfEdges && own.linkQueue < noticeableQueue,

@@ -4,6 +4,7 @@
 //
 //   - verdict.go: which replicas are in step, and in what order they should lead.
 //   - disks.go: how much room the backups have.
+//   - quorum.go: which replicas hold up commits, and by how much.
 //   - link.go: whose link is full.
 //   - showing.go: what each has carried as the primary.
 //   - trial.go: when the primary gives way, and to whom.
@@ -54,15 +55,15 @@ type Monitor struct {
 	own                    report
 	ofPrimary              report // the latest from any primary, which may be this replica
 
-	milestones milestones
-	lateTicks  average // the share of the time in which this process did not run
-	pauses     average // see hesitate
-	busy       average // the share in which it was applying entries
-	longBusy   average // likewise, over busyMemory
-	longWork   average // workRate, with the memory of longBusy
-	logRate    average // the bytes that it applies in a second
-	workRate   average // and the work
-	order      []int   // the replicas, best first
+	milestones      milestones
+	lateTicks       average // the share of the time in which this process did not run
+	pauses, hitches average // see hesitate
+	busy            average // the share in which it was applying entries
+	longBusy        average // likewise, over busyMemory
+	longWork        average // workRate, with the memory of longBusy
+	logRate         average // the bytes that it applies in a second
+	workRate        average // and the work
+	order           []int   // the replicas, best first
 
 	quorumHesitation time.Duration
 
@@ -152,7 +153,7 @@ func (m *Monitor) observe(r *vsr.Replica, local Local) {
 	m.own = report{
 		linked: local.Linked, edges: min(local.Edges, mostEdges), lossy: local.Lossy, full: local.Full, crowded: local.Crowded, disk: local.Disk, starved: m.starved(before.Rest), keepsUp: m.InStep(m.self) && r.Sight(m.self).Head >= m.outlook.Commit,
 		readers: local.Readers, succession: m.succession(), firstLaggard: m.firstLaggard(), linkQueue: m.linkQueue(), busy: float64(max(m.busy, m.longBusy)),
-		hesitation: m.hesitate(before.Rest), straggler: -1,
+		hesitation: m.hesitate(&before), straggler: -1,
 	}
 	m.logRate.add(float64(m.outlook.AppliedBytes-before.AppliedBytes)/m.elapsed.Seconds(), m.elapsed, slowly)
 	work := m.outlook.AppliedBytes - before.AppliedBytes + numberWork*(m.outlook.AppliedNumbers-before.AppliedNumbers)

@@ -14,16 +14,19 @@ import (
 const (
 	// Ticks are at most longestPeriod apart, except at rest.
 	longestPeriod = 10 * time.Millisecond
-	// A member of the quorum straggles when it takes straggleFactor times as long over an entry as any other, and noticeableQueue more.
-	straggleFactor = 2
 	// A replica hesitates more than another from noticeablePause on, if its pauses are hesitantFactor times as long.
 	noticeablePause, hesitantFactor = 6 * time.Millisecond, 3
+	// A member of the quorum straggles when it takes straggleFactor times as long over an entry as any other, and noticeableQueue more.
+	straggleFactor = 2
 )
 
-// hesitate follows how long the pause is that a random moment falls into.
-func (m *Monitor) hesitate(rest time.Duration) time.Duration {
-	m.pauses.add(float64(max(0, m.elapsed-max(rest, longestPeriod))), m.elapsed, slowly)
-	return time.Duration(m.pauses)
+// hesitate returns the length of the pause into which a random moment falls, on average. A longer queue does not
+// lengthen it, as it does every figure that the primary can take from its entries' trips.
+func (m *Monitor) hesitate(before *vsr.Outlook) time.Duration {
+	m.pauses.add(float64(max(0, m.elapsed-max(before.Rest, longestPeriod))), m.elapsed, slowly)
+	squares := min(m.outlook.Hitches-before.Hitches, longestTick.Seconds()*longestTick.Seconds())
+	m.hitches.add(squares/m.elapsed.Seconds()*float64(time.Second), m.elapsed, slowly)
+	return time.Duration(max(m.pauses, m.hitches))
 }
 
 func (r *report) hesitatesMore(other *report) bool {
@@ -40,8 +43,11 @@ func (m *Monitor) watchQuorum() (hesitation time.Duration, straggler int) {
 	}
 	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(m.replicas[a].delay, m.replicas[b].delay) })
 	order = order[:m.quorum()]
+	own := time.Duration(m.pauses) // its disk matters only if that is in the quorum
 	for _, i := range order {
-		if i != m.self {
+		if i == m.self {
+			own = m.own.hesitation
+		} else {
 			hesitation = max(hesitation, m.replicas[i].hesitation)
 		}
 	}
@@ -51,7 +57,20 @@ func (m *Monitor) watchQuorum() (hesitation time.Duration, straggler int) {
 	if alone || m.replicas[straggler].delay < straggleFactor*m.replicas[order[len(order)-2]].delay+average(noticeableQueue) {
 		straggler = -1
 	}
-	return m.own.hesitation + hesitation, straggler
+	return own + hesitation, straggler
+}
+
+// steadier reports whether a backup hesitates much less than this replica.
+func (m *Monitor) steadier(i int) bool { return m.own.hesitatesMore(&m.replicas[i].report) }
+
+// steadierBackup returns the backup to which a primary should now give way because its pauses delay writes, or -1. They need not queue for that.
+func (m *Monitor) steadierBackup() int {
+	heir := m.firstCandidate(m.steadier)
+	m.term.hesitant.add(heir >= 0 && m.own.wait > backgroundWait/2, m.elapsed)
+	if !m.term.hesitant.lasted(starvedFor+m.forbearance) || !m.trialIsDue() {
+		return -1
+	}
+	return heir
 }
 
 // Hesitation returns, at a primary, the length of the pauses in which it and the backups that it waits for are kept from running.

@@ -72,6 +72,7 @@ type evidence struct {
 	unfit    spell
 	hindered spell
 	standIn  spell
+	hesitant spell
 	troubled spell // it is starved or lags, whatever the backups do
 	// congested is for how long its link has been fuller than a backup's. A small difference counts for less.
 	congested spell
@@ -132,6 +133,10 @@ func (m *Monitor) chooseHeir() (heir int, cause string) {
 		return heir, Congested
 	}
 
+	if heir = m.steadierBackup(); heir >= 0 {
+		return heir, Starved
+	}
+
 	// An election goes to the newest log. A winner that has shown itself slow passes its part on at once,
 	// while its pipeline is still short. That may end in another election, so it does not soon do so again.
 	if m.outlook.Elected && m.now-t.began < hurry && m.recorded(m.self) && m.now >= m.staysTo && m.trialIsDue() {
@@ -159,10 +164,20 @@ func (m *Monitor) chooseHeir() (heir int, cause string) {
 
 	// The preferred replica is first in the order unless it has lately ailed, or is too slow.
 	t.standIn.add(m.order[0] == m.preferred && m.candidate(m.preferred) && !m.tooSlow(m.preferred) && !m.replicas[m.preferred].missesEdges && m.calm(), m.elapsed)
+	if m.preferred >= 0 && m.wouldGiveWayAgain(m.preferred) {
+		t.standIn = 0
+	}
 	if t.standIn.lasted(standInFor) {
 		return m.preferred, StandIn
 	}
 	return m.backupToTry(), Queued
+}
+
+// wouldGiveWayAgain reports whether a backup shows what would soon end its term. On a busy host every beat is late, which looks like a full link.
+func (m *Monitor) wouldGiveWayAgain(i int) bool {
+	p := &m.replicas[i]
+	lately := p.fullLink.at > 0 && m.now-p.fullLink.at < ailingMemory
+	return lately || p.hesitatesMore(&m.own) || p.linkQueue >= max(fullLinkQueue, freerFactor*m.own.linkQueue)
 }
 
 // backupToTry returns the backup that should be tried because writes queue, or -1.
@@ -229,11 +244,9 @@ func (m *Monitor) firstCandidate(ok func(i int) bool) int {
 func (m *Monitor) candidate(i int) bool {
 	p := &m.replicas[i]
 	current := p.inStep() || p.Degraded && p.keepsUp && p.Lag < slowly
-	return i != m.self && current && p.Able && !p.hesitatesMore(&m.own) &&
+	return i != m.self && current && p.Able &&
 		(!p.starved || m.own.starved) && p.reach() >= m.own.reach() && (!p.full || m.own.full)
 }
-
-func (m *Monitor) steadier(i int) bool { return m.own.hesitatesMore(&m.replicas[i].report) }
 
 func (m *Monitor) fallsShortOf(i int) bool {
 	return m.own.rate < fallShare*float64(m.replicas[i].showing.promise)

@@ -119,6 +119,7 @@ type Outlook struct {
 	Mending                      bool // it is fetching entries that it should already hold
 	Checkpointing                bool
 	Applying                     time.Duration // in all, for how long this run has had entries on its apply lane
+	Hitches                      float64       // likewise the squares of the seconds by which writes to its log took longer than the disk needed
 	Rest                         time.Duration // how far apart its ticks may be while it rests, or else 0
 
 	// These are set at a primary. Unanswered is the age of its oldest entry that is not yet
@@ -135,7 +136,7 @@ func (r *Replica) Outlook() Outlook {
 	o := Outlook{
 		View: r.meta.View, Primary: -1, Head: max(r.log.head().Op, r.backup.head), Commit: max(r.commit, r.backup.commit),
 		Applied: a.finished, AppliedBytes: a.bytes, AppliedNumbers: a.numbers, Mending: r.repair.from != 0,
-		Checkpointing: r.saver.busy, Applying: a.busyTime(r.now),
+		Checkpointing: r.saver.busy, Applying: a.busyTime(r.now), Hitches: r.writer.hitches.squares,
 	}
 	if r.pulse.rest.resting {
 		o.Rest = min(r.cfg.restingBeat(), r.cfg.Scrub)

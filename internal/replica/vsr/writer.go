@@ -23,6 +23,7 @@ type writer struct {
 	started time.Duration
 	time    recentWrite
 	portion portion
+	hitches hitches
 }
 
 // flush saves the view before any entry of that view, and the retention point
@@ -64,6 +65,7 @@ func (r *Replica) flush() {
 		}
 		if !stale && cut == nil && !install {
 			w.portion.learn(&r.cfg, entries, r.now-w.started)
+			w.hitches.add(r.now, r.now-w.started, entries)
 		}
 		r.counts.SetAside += uint64(len(aside))
 		if !w.install {

@@ -27,4 +27,14 @@ var siteUnitBugs = map[bug][]string{
 		"replica/vsr", "TestEntriesAreFetchedOverASteadyPath"),
 	{"sites: a checkpoint trickles in for good", "internal/replica/vsr/transfer.go", "r.cfg.count(better) > 0", "r.cfg.count(better) < 0"}: unitTest(
 		"replica/vsr", "TestACheckpointsSourceIsGivenUp"),
+	{"hosts: pauses are taken for a queue", "internal/replica/grant/grant.go", "pausesInTrip, mostPausing = 3,", "pausesInTrip, mostPausing = 0,"}: unitTest(
+		"lab/speedsim", "TestPausesOfANeededBackup"),
+	{"hosts: late syncs are no pauses", "internal/replica/health/quorum.go", "max(m.pauses, m.hitches)", "m.pauses"}: unitTest(
+		"lab/speedsim", "TestPausesOfANeededBackup"),
+	{"hosts: a backup that lags keeps a starved primary in place", healthTrial, "m.shortOf() == OfProcessor || ", ""}: unitTest(
+		"lab/speedsim", "TestAStarvedPrimaryGivesWay"),
+	{"hosts: a laggard yields to a queue for a straggler", "internal/replica/health/background.go", "if m.relieves(source) {", "if false {"}: unitTest(
+		"lab/speedsim", "TestALaggardRelieves"),
+	{"hosts: a full link is forgotten at once", healthTrial, "return lately || ", "return lately && false || "}: unitTest(
+		"lab/speedsim", "TestAPreferredReplicaWhoseLink"),
 }
