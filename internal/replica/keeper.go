@@ -103,7 +103,8 @@ type keeper struct {
 	tidyAfter wire.Commit // the parcels through this commit number have been looked at in this round; 0 between rounds
 	releases  uint64      // broker.Keeping.Releases when the last round began
 	slack     slack
-	random    uint64 // of a step that is to be repeated once the archive's cache has what it lacked; or 0
+	random    uint64    // of a step that is to be repeated once the archive's cache has what it lacked; or 0
+	sampled   []float64 // by that step's survey so far, since the cache may not hold all its samples at once
 }
 
 // makeWayFor notes that a position may not advance for lack of room, since it is not the oldest.
@@ -237,7 +238,7 @@ func (n *Node) runKeepStep(work func(*keepStep) error, limit int64) {
 	}, func() {
 		k := &t.keeper
 		if *k = s.keeper; !log.Lacks() {
-			k.random = 0
+			k.random, k.sampled = 0, nil
 		}
 		n.archivist.cache.Supply(log, nil)
 		switch {
@@ -335,17 +336,21 @@ func (s *keepStep) survey(now time.Duration) (fits bool, err error) {
 	var last float64   // the same of the last sample
 	var peak float64   // the most space that its copies would take, less the log that can be trimmed by then
 	for i := range int64(surveySamples) {
-		// Evenly by bytes: by commit numbers, small records would count for too much.
-		after := min(max(s.Reaching(behind-(length*i+int64(s.random%uint64(length)))/surveySamples), s.Through), end-1)
-		r, err := s.reader.LogRemains(after, s.Swept, maxKeepStep, 2*maxKeepStep, max(s.size/surveySamples, minSample))
-		if err != nil {
-			return false, err
+		if i == int64(len(s.sampled)) {
+			// Evenly by bytes: by commit numbers, small records would count for too much.
+			after := min(max(s.Reaching(behind-(length*i+int64(s.random%uint64(length)))/surveySamples), s.Through), end-1)
+			r, err := s.reader.LogRemains(after, s.Swept, maxKeepStep, 2*maxKeepStep, max(s.size/surveySamples, minSample))
+			if err != nil {
+				return false, err
+			}
+			// Each sample counts alike, though one that falls in a large record examines all of it.
+			s.sampled = append(s.sampled, float64(len(r.Records))/float64(max(1, r.Examined)))
 		}
-		// Each sample counts alike, though one that falls in a large record examines all of it.
-		last = float64(len(r.Records)) / float64(max(1, r.Examined))
+		last = s.sampled[i]
 		unread += last / surveySamples
 		peak = max(peak, unread*float64(length)-float64(max(0, length*(i+1)/surveySamples-int64(s.reserve/segmentPart))))
 	}
+	s.sampled = nil
 	// Nor is anything gained by moving a whole log of unread records, and on a full file system that would use up the reserve.
 	// An archive would take the copies as well, where no index finds them. And unread records that go on to the end of the sweep may go on far beyond it.
 	futile := end == s.Swept && (s.early && 2*last > 1 || s.crowded && unread > futileShare || s.archives && 2*unread > 1)

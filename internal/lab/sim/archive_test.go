@@ -181,6 +181,8 @@ func TestAStrayRecordDoesNotHoldTheArchive(t *testing.T) {
 		requests, local := a.store.requests, w.oracle.reference.LocalFloor()
 		w.runFor(20 * time.Second)
 		w.expect(a.store.requests-requests < 50, "a keeper that is blocked leaves the store alone")
+		w.runFor(time.Minute)
+		w.expect(a.store.requests-requests < 100, "it looks again once a minute, and that look ends")
 		w.consumers[0].proc.resume()
 		w.await(2*time.Minute, func() string {
 			if w.stored(topics[0]); w.oracle.reference.Floor() < local {
