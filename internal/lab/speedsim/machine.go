@@ -86,21 +86,21 @@ const (
 
 // runs returns the first stretch of time, from t on, in which a core of a slowed machine runs.
 func (m *machine) runs(c core, t time.Duration) (from, to time.Duration) {
-	n := t / m.period
+	begins := t - t%m.period
 	if m.w.onlyKernel && c < kernelCores {
 		return t, t + time.Hour
 	}
 	if !m.w.fitful {
 		slice := max(1, time.Duration(m.share*float64(m.period)))
 		if t%m.period >= slice {
-			n++
+			begins += m.period
 		}
-		return max(t, n*m.period), n*m.period + slice
+		return max(t, begins), begins + slice
 	}
-	for float64(rand.NewPCG(math.Float64bits(m.speed)+uint64(c), uint64(n)).Uint64()) >= m.share*math.MaxUint64 {
-		n++
+	for float64(rand.NewPCG(math.Float64bits(m.speed)+uint64(c), uint64(begins/m.period)).Uint64()) >= m.share*math.MaxUint64 {
+		begins += m.period
 	}
-	return max(t, n*m.period), (n + 1) * m.period
+	return max(t, begins), begins + m.period
 }
 
 // runnable returns the first time, from t on, at which a core runs.

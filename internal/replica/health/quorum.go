@@ -12,8 +12,8 @@ import (
 // Only the primary sees which those are.
 
 const (
-	// Ticks are at most longestPeriod apart, except at rest.
-	longestPeriod = 10 * time.Millisecond
+	// Ticks are at most longestPeriod apart, except at rest. The grants have slack for a usualPause anyway.
+	longestPeriod, usualPause = 10 * time.Millisecond, 10 * time.Millisecond
 	// A replica hesitates more than another from noticeablePause on, if its pauses are hesitantFactor times as long.
 	noticeablePause, hesitantFactor = 6 * time.Millisecond, 3
 	// A member of the quorum straggles when it takes straggleFactor times as long over an entry as any other, and noticeableQueue more.
@@ -23,7 +23,11 @@ const (
 // hesitate returns the length of the pause into which a random moment falls, on average. A longer queue does not
 // lengthen it, as it does every figure that the primary can take from its entries' trips.
 func (m *Monitor) hesitate(before *vsr.Outlook) time.Duration {
-	m.pauses.add(float64(max(0, m.elapsed-max(before.Rest, longestPeriod))), m.elapsed, slowly)
+	late := m.elapsed - max(before.Rest, longestPeriod)
+	if late <= usualPause {
+		late = 0
+	}
+	m.pauses.add(float64(late), m.elapsed, slowly)
 	squares := min(m.outlook.Hitches-before.Hitches, longestTick.Seconds()*longestTick.Seconds())
 	m.hitches.add(squares/m.elapsed.Seconds()*float64(time.Second), m.elapsed, slowly)
 	return time.Duration(max(m.pauses, m.hitches))
