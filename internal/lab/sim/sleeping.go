@@ -46,7 +46,7 @@ type line struct {
 func (v *valve) prepareToSleep(config *consumer.Config) {
 	w := v.room.w
 	if v.bedside = (bedside{way: v.way}); v.way != 0 {
-		config.KeepAlive, config.Thrifty = longLife, true
+		config.KeepAlive, config.Thrifty = longLife, !w.leadless
 		config.Wake = listen.Config{Way: v.way, Epoch: w.unix() - uint32(v.proc.Now().Seconds()), Secret: w.fill, HasLines: true}
 	}
 }

@@ -182,6 +182,34 @@ func TestPacingLosesNoWakeUpAndPutsTheSenderOff(t *testing.T) {
 	})
 }
 
+// At so low a rate, every command is a broadcast.
+func TestValvesWithoutALeadHearBroadcastsThoughTwoEdgesFail(t *testing.T) {
+	t.Parallel()
+	p := calmPlan()
+	p.Edges, p.ClockRate = 3, 1
+	for sound := range 3 {
+		script(t, p, func(w *World, _ []*machine) {
+			w.wakeRateOfStory, w.leadless = 50, true
+			for _, e := range w.edges {
+				e.crash()
+				e.start()
+			}
+			c := w.sleepingValves()
+			c.stayAt(w.edges[sound])
+			for range 5 {
+				c.requireHeardWithin(2 * time.Second)
+			}
+			kept := w.Paths["sleep: a wake-up by UDP keeps its registration"]
+			w.expect(kept == 4, "a registration by UDP outlasted three wake-ups, and the next one more")
+			w.edges[(sound+1)%3].proc.paused = true
+			w.edges[(sound+2)%3].proc.paused = true
+			c.requireHeardWithin(5 * time.Second)
+			c.requireHeardWithin(5 * time.Second)
+			c.dialledAt = 0
+		})
+	}
+}
+
 func TestACommandIsBroughtByOneEdgeAndTheOthersAreToldSo(t *testing.T) {
 	t.Parallel()
 	p := calmPlan()

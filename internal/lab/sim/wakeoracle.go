@@ -83,6 +83,7 @@ func (s *readSide) replied(echo uint64, frame wire.Frame) {
 		case frame.Type() == wire.TypeDelivery:
 			s.e.w.count("sleep: a command is brought", 1)
 		case frame.Type() == wire.TypeNews && news.Decode(frame.Body()) == nil && news.Registered:
+			s.e.w.count("sleep: a wake-up by UDP keeps its registration", uint64(wire.Flag(g.valve.way == listen.ByUDP && news.Newest > g.listen.After, 1)))
 			g.raise(news.Newest)
 			return false
 		}
@@ -94,7 +95,8 @@ func (s *readSide) replied(echo uint64, frame wire.Frame) {
 func (s *readSide) fed(frame wire.Frame) {
 	var m wire.Delivery
 	_ = m.Decode(frame.Body()) // the edge has taken it
-	for data, r := m.Data, new(wire.Record); len(data) > 0 && len(s.vigils) > 0; {
+	data, _ := wire.ExpandRuns(m.Data)
+	for r := new(wire.Record); len(data) > 0 && len(s.vigils) > 0; {
 		data, _ = r.NextStamped(data)
 		for _, g := range s.vigils {
 			if r.Commit > g.listen.After && bytes.HasPrefix(r.Topic, g.listen.Prefix) {

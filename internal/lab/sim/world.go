@@ -59,6 +59,7 @@ type World struct {
 	mqtt            []*mqttClient
 	expiries        expiries
 	controlRoom     *controlRoom // nil in most runs
+	leadless        bool         // valves do without the short exchange
 	wakeRateOfStory float64      // see wakeRate
 	kafka           *kafkaGroup  // nil in most runs
 	prober          *prober      // nil if there is no consumer
