@@ -91,7 +91,7 @@ def machines(folders: list[Path], begin: float, end: float) -> None:
         span = [sample for sample in samples(folder) if begin - 0.5 <= sample["time"] < end + 0.5]
         if len(span) > max(1, 0.7 * (end - begin)) and not any(folder.glob("observer-*")) and "cpu.edge_total" in span[-1]:
             replicas = sorted({name.split(".")[0] for name in span[-1] if name.startswith("replica-")})
-            roles = [name.removeprefix("replica-") + "*" * any(sample.get(f"{name}.replica_primary") for sample in span) for name in replicas]
+            roles = [name.removeprefix("replica-") + "*" * any(value and key.startswith(f"{name}.replica_primary") for sample in span for key, value in sample.items()) for name in replicas]
             table[" ".join([folder.name, *roles])] = machine(span)
     columns = next(iter(table.values())).keys()
     rows = dict(sorted(table.items(), key=lambda row: row[1]["answer ms"]))
