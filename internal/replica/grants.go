@@ -25,7 +25,7 @@ func (n *Node) sendGrant(e *Edge) {
 		return
 	}
 	m := wire.Grant{Bytes: uint32(t.grants.Bytes(e.share)), Pace: uint32(t.grants.Pace(n.sharing).Microseconds())}
-	m.Heavy = t.grants.Heavy()
+	m.Heavy, m.Lags = t.grants.Heavy(), e.speaks >= wire.Format8 && t.grants.Lags(e.share)
 	if m.Bytes != 0 && m != e.granted {
 		e.granted = m
 		e.send(m.Append(make([]byte, 0, wire.HeaderSize+9)))

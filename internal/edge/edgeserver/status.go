@@ -161,7 +161,7 @@ func metrics(s Status) []telemetry.Metric {
 		telemetry.Counter("edge_registrations_queued_total", "Registrations that had to wait for a slot.", s.Queued),
 		telemetry.Counter("edge_registrations_contested_total", "Registrations refused because the credential's own session was in use.", s.Contested),
 		telemetry.Counter("edge_overloaded_total", "Requests told to retry later for lack of memory, or again for a full disk.", s.Overloaded),
-		telemetry.Counter("edge_ignored_total", "Requests by datagram that got no reply, because the network interface was full.", s.Ignored),
+		telemetry.Counter("edge_ignored_total", "Requests by datagram that got no reply, because the network interface was full or the edge lagged behind the others.", s.Ignored),
 		telemetry.Gauge("edge_reply_limit", "Replies a second that the network interface has been found to carry, or 0 while it has not been full.", s.Datagrams.ReplyLimit),
 		telemetry.Counter("edge_put_off_total", "Requests with commands told to retry later, because their gateways could not be woken as fast.", s.PutOff),
 		telemetry.Counter("edge_throttled_total", "Requests told to retry later because their credential is throttled.", s.Throttled),

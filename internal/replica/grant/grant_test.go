@@ -32,6 +32,7 @@ type modelEdge struct {
 	link              float64       // bytes a second, if it is thin
 	linkBusy          time.Duration // until when
 	runsEvery         time.Duration // if it is starved of processor time
+	easyAt            time.Duration // when it last sent a batch with nothing waiting
 	grant, unanswered int
 	queue             float64
 	carried           int
@@ -54,7 +55,9 @@ func (m *model) send(e *modelEdge, bytes int) {
 	e.queue, e.unanswered = e.queue-float64(bytes), e.unanswered+bytes
 	var waited time.Duration
 	if e.queue > float64(e.grant-e.unanswered) {
-		waited = ms
+		waited = max(m.now-e.easyAt, ms)
+	} else {
+		e.easyAt = m.now
 	}
 	e.linkBusy = max(e.linkBusy, m.now)
 	if e.link > 0 {

@@ -24,6 +24,12 @@ var overloadBugs = map[bug][]string{
 		"edge", "TestSteadyGatewaysThatBegan"),
 	{"overload: a long history counts for nothing", cohorts, "max(co.usual/(cs.whole+1)/seniority, co.sent.mean/(cs.means+1))", "co.usual / (cs.whole + 1) / seniority"}: unitTest(
 		"edge", "TestASurgeThatGrowsSlowly"),
+	{"overload: an edge that lags keeps its gateways", "internal/replica/grants.go", "e.speaks >= wire.Format8 && t.grants.Lags(e.share)", "false"}: unitTest(
+		"lab/speedsim", "TestGatewaysLeaveAnEdgeThatLags"),
+	{"overload: an edge lags that only waits for the cluster", "internal/replica/grant/lag.go", " && other.recent > s.recent", ""}: unitTest(
+		"replica/grant", "TestNoEdgeLags"),
+	{"overload: a gateway without another edge is ignored for good", "internal/edge/rationing.go", " || cred.flow.ignoredSince != 0 {", " {"}: unitTest(
+		"edge/datagrams", "TestAnEdgeThatLags"),
 	{"turns: a lost edge is awaited for half a minute", "internal/replica/gathering.go", "now < t.at+turnPatience", "now < t.at+turnPatience<<12"}: unitTest(
 		"lab/speedsim", "TestALostEdge"),
 	{"turns: a turn is never due", "internal/edge/uplink/cadence.go", "return c.due + doorLeeway", "return c.due + 64*turnPeriod"}: unitTest(
