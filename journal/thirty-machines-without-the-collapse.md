@@ -11,3 +11,5 @@ They were written down before the machines were started.
 3. After the changes that the first table suggests: what did each gain in the case that it was made for?
 
 One machine carries a tenth of that load, and has no interface to fill. The smallest cluster that answers them is the target's own: thirty machines of 8 cores in three sites, twenty for the gateways and five for the audit. `bad-day` uses some of the same machines.
+
+The third question is asked twice. A short sitting with the first changes, of `ordered` and `ten-million` only, is to show what then limits the commands, while there is time to mend that.
