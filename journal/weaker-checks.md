@@ -63,6 +63,7 @@ A model that wrote neither change checked them, on real processes.
 | `06b3d8b0` had `TestAHoledDiskIsSalvagedThoughOlderRecordsAreInTheArchive` wait for one unproved volume, and not four, and hide the store. | **Sound, but unchecked.** One volume is enough, and five runs of five damaged four readings in it. But a proof could end before the store was hidden, and the test would then have damaged none, and passed. So could the old one. It now begins that step again, and requires those four. A salvage that ignores unproved volumes gave up nine readings, and failed it. |
 
 That second test also failed once on a busy machine: a replay of two readings, between two times of the test's own clock, lacked the first. The cluster's date may be some milliseconds off, which is the likely cause. The period now comes from the records' times.
+In one later run of eight, the salvage did not refuse while the store was away. It must only if the hole has the first entry above the local floor, and the test damaged only entries with readings. It now damages that entry too.
 
 ## The final fixes of 0.7.0
 

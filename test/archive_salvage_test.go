@@ -83,13 +83,14 @@ func TestAHoledDiskIsSalvagedThoughOlderRecordsAreInTheArchive(t *testing.T) {
 	intact := a.writePeriod(2)
 	commits = append(commits, a.commitsOfReadings("--after", fmt.Sprint(uint64(commits[backedUp-1])))...)
 	a.agree()
-	around := firstOffered()
+	around, localFloor := firstOffered(), wire.Commit(a.status(survivor).Archive.LocalFloor)
 	if around < 0 {
 		t.Fatal("a volume was proved in a store that is hidden")
 	}
 	a.must(a.EachReplica((*local.Replica).Kill), a.Edges[0].Kill(), os.Rename(hidden, a.to))
 
 	// The readings around the local floor are in the archive's volumes too. The last hole has writes that no backup has.
+	a.spoilEntryWith(survivor, localFloor+1) // which need not have a reading
 	for i := around - 2; i < around+4; i++ {
 		a.spoil(survivor, a.readings[i]+" ")
 	}

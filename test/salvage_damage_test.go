@@ -15,6 +15,7 @@ import (
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/datadir"
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/store"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -33,10 +34,25 @@ func (c *cluster) spoil(r *local.Replica, text string) {
 	}
 }
 
-// spoilCheckpointEntry cuts a replica's log short within the entry of its newest checkpoint. A salvage's skip then follows the hole.
-func (c *cluster) spoilCheckpointEntry(r *local.Replica) {
+func (c *cluster) openDisk(r *local.Replica) (*store.Store, vsr.Recovered) {
 	disk, found, err := store.Open(vfs.OS(r.Data), datadir.Identity(c.Config, r.Index), store.Options{SegmentSize: store.SegmentSizeFor(int64(c.Config.DiskBudget))})
 	c.must(err)
+	return disk, found
+}
+
+// spoilEntryWith is spoil for the entry that has a commit number.
+func (c *cluster) spoilEntryWith(r *local.Replica, number wire.Commit) {
+	disk, _ := c.openDisk(r)
+	entries, err := disk.Read(disk.Locate(number), 1)
+	c.must(err)
+	header := string(entries[0].Bytes[:vsr.HeaderSize])
+	c.must(disk.Close())
+	c.spoil(r, header)
+}
+
+// spoilCheckpointEntry cuts a replica's log short within the entry of its newest checkpoint. A salvage's skip then follows the hole.
+func (c *cluster) spoilCheckpointEntry(r *local.Replica) {
+	disk, found := c.openDisk(r)
 	entries, err := disk.Read(found.Checkpoint.Op, 1)
 	c.must(err)
 	header := string(entries[0].Bytes[:vsr.HeaderSize])
