@@ -37,7 +37,7 @@ func (c *lineCounter) Write(b []byte) (int, error) {
 // BenchmarkWaysOut times one reader of each kind on a backlog. MQTT's and Kafka's payloads are checked against
 // the Go client's, and the others' are counted. The times of Kafka and the sink include joining a group and starting PostgreSQL.
 func BenchmarkWaysOut(b *testing.B) {
-	for _, size := range []struct{ bytes, records int }{{16, 2_000_000}, {190, 2_000_000}, {20_000, 40_000}} {
+	for _, size := range []struct{ bytes, records int }{{300, 20_000}, {16, 2_000_000}, {190, 2_000_000}, {20_000, 40_000}} {
 		b.Run(fmt.Sprint(size.bytes, "B"), func(b *testing.B) {
 			c := startForWaysOut(b, 0)
 			c.storeRandom(size.records, size.bytes)

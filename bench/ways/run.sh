@@ -2,9 +2,10 @@
 # Times the ways into a cluster other than the main one, once each, on real
 # processes. It prints a line for each, and stops at the first wrong answer.
 #
-#   bench/ways/run.sh [doors] [outboxes] [writes] [files] [restart]    # all by default
+#   bench/ways/run.sh [doors] [outboxes] [writes] [files] [backlogs] [restart]    # all by default
 #
 # HARROWGATE names the executable to time, and PEERS that of bench/peers. They are otherwise built from this tree.
+# PYTHON_CLIENT names another version's clients/python.
 # restart needs six times BUDGET (default 4GiB, a replica's) free in TMPDIR.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
@@ -93,6 +94,21 @@ shares() { # prefix; prints what four workers read together
 	cat "$work"/share-?
 }
 
+issue_reader() { "$hg" credential issue reader --role consumer --out "$work/reader.pem" >/dev/null; }
+get() { curl -fsS --cert "$work/reader.pem" --cacert "$work/reader.pem" "$(grep -oE 'https://[^"]+' "$work/ready" | head -1)/v1/records?prefix=$1"; }
+
+python_consume() { # prefix
+	PYTHONPATH=${PYTHON_CLIENT:-clients/python} python3 - "$work/ready" "$work/reader.pem" "$1" <<'END'
+import json, sys
+from harrowgate import Consumer
+with open(sys.argv[1]) as ready, Consumer(json.load(ready)["binary"], *sys.argv[2:]) as consumer:
+    for batch in consumer:
+        sys.stdout.buffer.write(b"".join(record.payload + b"\n" for record in batch.records))
+        if batch.caught_up:
+            break
+END
+}
+
 files() {
 	lines 1 256 >"$work/one"
 	lines 50000 256 >"$work/ordered"
@@ -119,12 +135,36 @@ files() {
 		timed "consume 2,000,000 in 4 shares" shares many
 		counted 2000000
 	fi
-	"$hg" credential issue reader --role consumer --out "$work/reader.pem" >/dev/null
-	get() { curl -fsS --cert "$work/reader.pem" --cacert "$work/reader.pem" "$(grep -oE 'https://[^"]+' "$work/ready" | head -1)/v1/records?prefix=$1"; }
+	issue_reader
 	timed "GET 1" get one
 	counted 1
 	timed "GET 2,000,000" get many
 	counted 2000000
+	stop
+	rm -r "$HARROWGATE_DIR"
+}
+
+backlogs() { # each reader comes to a cluster that has had a rest
+	local inputs=(300x900 24000x120 120000x700 2500x40000) input
+	start
+	issue_reader
+	for input in "${inputs[@]}"; do
+		lines "${input%x*}" "${input#*x}" >"$work/$input"
+		"$hg" publish "$input" "$work/$input" >/dev/null
+	done
+	for input in "${inputs[@]}"; do
+		sleep 1
+		timed "consume $input" "$hg" consume "$input"
+		printed "$input"
+		sleep 1
+		timed "consume --json $input" "$hg" consume "$input" --json
+		counted "${input%x*}"
+		sleep 1
+		timed "GET $input" get "$input"
+		counted "${input%x*}"
+		timed "Python $input" python_consume "$input"
+		printed "$input"
+	done
 	stop
 	rm -r "$HARROWGATE_DIR"
 }
@@ -156,10 +196,10 @@ restart() {
 	rm -r "$HARROWGATE_DIR"
 }
 
-(($#)) || set -- doors outboxes writes files restart
+(($#)) || set -- doors outboxes writes files backlogs restart
 for part; do
 	case $part in
-	doors | outboxes | writes | files | restart) "$part" ;;
+	doors | outboxes | writes | files | backlogs | restart) "$part" ;;
 	*) echo "no part is named $part" >&2 && exit 2 ;;
 	esac
 done
