@@ -3,6 +3,7 @@ package client
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -129,6 +130,7 @@ func decodeRecords(records []Record, m *wire.Delivery, taken taking) (_, notices
 		return names.String()[names.Len()-len(b):]
 	}
 	var r wire.Record
+	records = slices.Grow(records, min(int(m.Count), len(m.Data)/r.StampedSize()))
 	var stamp int64
 	var at time.Time
 	for data := m.Data; len(data) > 0; {

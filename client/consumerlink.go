@@ -304,8 +304,11 @@ func (s *stream) Frame(frame []byte) {
 	if len(frame) >= largeFrame {
 		buf = *largeFrames.Get()
 	}
-	buf = append(spare.Grow(buf, len(frame)), frame...)
+	s.keep(append(spare.Grow(buf, len(frame)), frame...))
+}
 
+// keep implements frameKeeper.
+func (s *stream) keep(frame []byte) {
 	c := s.consumer
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -313,10 +316,10 @@ func (s *stream) Frame(frame []byte) {
 		return
 	}
 	core := c.merge.Core(s.group)
-	core.Receive(c.now(), s.track, buf)
+	core.Receive(c.now(), s.track, frame)
 	if exporter, able := s.conn.(KeyExporter); able && wire.Frame(frame).Type() == wire.TypeTicket {
 		if keys, err := exporter.ExportKeyingMaterial(seal.ExporterLabel, nil, seal.KeysSize); err == nil {
-			core.TakeTicket(c.now(), buf, (*seal.Keys)(keys))
+			core.TakeTicket(c.now(), frame, (*seal.Keys)(keys))
 		}
 	}
 	if len(frame) > segment.Narrow {

@@ -83,6 +83,15 @@ func (b *bet) Frame(frame []byte) {
 	}
 }
 
+// keep implements frameKeeper.
+func (b *bet) keep(frame []byte) {
+	if keeper, able := b.owner.(frameKeeper); !able {
+		b.Frame(frame)
+	} else if b.wins() {
+		keeper.keep(frame)
+	}
+}
+
 // Closed implements [Receiver].
 func (b *bet) Closed(err error) {
 	if b.wins() {

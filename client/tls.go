@@ -5,11 +5,13 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"io"
 	"net"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/spare"
 	"corvale.example/harrowgate/internal/gateway"
 	"corvale.example/harrowgate/internal/proto/renewal"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -134,6 +136,9 @@ type socket struct {
 // It is told from under TLS, since one record of that can take long on a slow link.
 type arrivalWatcher interface{ arriving() }
 
+// A frameKeeper is a [Receiver] that also takes a frame together with its memory, which is from largeFrames.
+type frameKeeper interface{ keep(frame []byte) }
+
 func (s *socket) Read(b []byte) (int, error) {
 	if s.midFrame && s.watcher != nil && (s.ahead == nil || s.ahead.Buffered() == 0) {
 		s.watcher.arriving()
@@ -156,6 +161,7 @@ func (c tlsConn) Close() error { return c.stream.NetConn().Close() }
 
 func (c tlsConn) read(r Receiver) error {
 	c.socket.watcher, _ = r.(arrivalWatcher)
+	keeper, _ := r.(frameKeeper)
 	buf := make([]byte, 0, readBuffer)
 	for {
 		n, readErr := c.stream.Read(buf[len(buf):cap(buf)])
@@ -174,16 +180,49 @@ func (c tlsConn) read(r Receiver) error {
 		if readErr != nil {
 			return readErr
 		}
+		if size := largeSize(rest); size > 0 && keeper != nil {
+			frame, err := c.readLarge(rest, size)
+			if err != nil {
+				return err
+			}
+			keeper.keep(frame)
+			buf, c.socket.midFrame = buf[:0], false
+			continue
+		}
 		if len(rest) < len(buf)+n {
 			rest = append(buf[:0], rest...)
 		}
 		buf = rest
 		if len(buf) == cap(buf) {
 			buf = slices.Grow(buf, len(buf))
-			if len(buf) >= readAhead && c.socket.ahead == nil {
-				c.socket.ahead = bufio.NewReaderSize(c.socket.Conn, readAhead)
+			if len(buf) >= readAhead {
+				c.socket.readAhead()
 			}
 		}
+	}
+}
+
+// largeSize returns the size of the frame that has begun, or 0 if that is small or not yet known.
+func largeSize(begun []byte) int {
+	if len(begun) >= wire.HeaderSize {
+		if size, err := wire.FrameSize(begun, wire.MaxFrame); err == nil && size >= largeFrame {
+			return size
+		}
+	}
+	return 0
+}
+
+// readLarge reads the rest of a frame straight into the memory in which its records are handed out.
+func (c tlsConn) readLarge(begun []byte, size int) ([]byte, error) {
+	c.socket.readAhead()
+	frame := spare.Grow(*largeFrames.Get(), size)[:size]
+	_, err := io.ReadFull(c.stream, frame[copy(frame, begun):])
+	return frame, err
+}
+
+func (s *socket) readAhead() {
+	if s.ahead == nil {
+		s.ahead = bufio.NewReaderSize(s.Conn, readAhead)
 	}
 }
 
