@@ -1,6 +1,7 @@
 package consume
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -261,13 +262,25 @@ func (f *follower) printToCommand(cmd *cobra.Command, consumer *client.Consumer,
 
 // print prints batches until the command is to end.
 func (f *follower) print(ctx context.Context, cmd *cobra.Command, consumer *client.Consumer, to destination) error {
-	terminal, heard, told := f.exec == "" && stdio.IsTerminal(cmd.OutOrStdout()), consuming.Silences{}, consuming.Losses{}
-	out := lineWriter{to: to, stderr: cmd.ErrOrStderr(), gateway: f.cfg.Credential.IsGateway()}
+	out := &lineWriter{to: to, stderr: cmd.ErrOrStderr(), gateway: f.cfg.Credential.IsGateway()}
 	if f.exec == "" {
 		out.stdout = cmd.OutOrStdout()
 	}
+	if f.exec != "" || out.gateway { // a command could expire in a queue
+		return f.printBatches(ctx, cmd, consumer, out)
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	out.behind = newWriteBehind(to, stop)
+	out.stderr = noteWriter{out.behind, out.stderr}
+	err := f.printBatches(ctx, cmd, consumer, out)
+	return cmp.Or(out.behind.close(), err)
+}
+
+func (f *follower) printBatches(ctx context.Context, cmd *cobra.Command, consumer *client.Consumer, out *lineWriter) error {
+	terminal, heard, told := f.exec == "" && stdio.IsTerminal(cmd.OutOrStdout()), consuming.Silences{}, consuming.Losses{}
 	for count, patient := uint64(0), f.patient(cmd); ; patient = f.follow {
-		asked, due := time.Now(), to.due()
+		asked, due := time.Now(), out.to.due()
 		batch, err := f.next(ctx, consumer, patient, due)
 		heard.Wait(time.Since(asked))
 		if !due.IsZero() && errors.Is(err, context.DeadlineExceeded) {
@@ -283,7 +296,7 @@ func (f *follower) print(ctx context.Context, cmd *cobra.Command, consumer *clie
 		if err != nil {
 			return err
 		}
-		tellNews(cmd.ErrOrStderr(), &told, &batch)
+		tellNews(out.stderr, &told, &batch)
 		records, through := batch.Records, batch.Cursor
 		full := f.limit > 0 && count+uint64(len(records)) >= f.limit
 		if full {
@@ -293,7 +306,7 @@ func (f *follower) print(ctx context.Context, cmd *cobra.Command, consumer *clie
 		count += uint64(len(records))
 		for i := range batch.Expired {
 			if !full || batch.Expired[i].Commit < records[len(records)-1].Commit { // the next run tells of the others
-				tellExpired(cmd.ErrOrStderr(), &batch.Expired[i])
+				tellExpired(out.stderr, &batch.Expired[i])
 			}
 		}
 		if err := out.write(ctx, &batch, records, chooseFormat(f.json, terminal, &batch)); err != nil {

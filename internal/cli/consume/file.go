@@ -17,6 +17,7 @@ import (
 // An outputFile is standard output, when that is a regular file. It holds only whole records.
 type outputFile struct {
 	file  *os.File
+	again *os.File // the same, for reading; nil if it may not be read
 	notes io.Writer
 	alias string // a path that leads to the open file, whatever its name
 	name  string // as it was at first; empty where the system does not tell
@@ -60,6 +61,7 @@ func asOutput(out, notes io.Writer) (io.Writer, error) {
 	}
 	f.end, f.linked = info.Size(), isLinked(info)
 	f.name, _ = os.Readlink(f.alias)
+	f.again, _ = os.Open(f.alias)
 	// Other shares may have inherited the same open file, and with it the offset that tells where a write went.
 	if own, err := os.OpenFile(f.alias, os.O_WRONLY|os.O_APPEND, 0); err == nil {
 		f.file = own
@@ -74,13 +76,8 @@ func isLinked(info os.FileInfo) bool { return info.Sys().(*syscall.Stat_t).Nlink
 
 // readBefore returns the bytes that end at an offset.
 func (f *outputFile) readBefore(offset int64, size int) ([]byte, error) {
-	again, err := os.Open(f.alias)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = again.Close() }()
 	found := make([]byte, size)
-	_, err = again.ReadAt(found, offset-int64(size))
+	_, err := f.again.ReadAt(found, offset-int64(size))
 	return found, err
 }
 

@@ -30,6 +30,7 @@ type lineWriter struct {
 	stdout  io.Writer // where the destination writes to; nil for --exec
 	stderr  io.Writer
 	gateway bool
+	behind  *writeBehind  // if set, the destination gets everything through it
 	lines   []byte        // those that have yet to be written
 	through client.Cursor // where the last batch ended
 }
@@ -71,7 +72,9 @@ func (w *lineWriter) writeAlone(ctx context.Context, batch *client.Batch, i int,
 }
 
 func (w *lineWriter) flush() (err error) {
-	if len(w.lines) > 0 {
+	if len(w.lines) > 0 && w.behind != nil {
+		w.lines, err = w.behind.take(w.lines)
+	} else if len(w.lines) > 0 {
 		_, err = w.to.Write(w.lines)
 	}
 	w.lines = w.lines[:0]
@@ -82,6 +85,8 @@ func (w *lineWriter) endBatch(through client.Cursor, urgent bool) error {
 	if err := w.flush(); err != nil {
 		return err
 	}
-	w.through = through
+	if w.through = through; w.behind != nil {
+		return w.behind.endBatch(through, urgent)
+	}
 	return w.to.endBatch(through, urgent)
 }
