@@ -3,12 +3,14 @@
 package recordline
 
 import (
-	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 	"unicode/utf8"
+
+	"github.com/segmentio/asm/base64"
 
 	"corvale.example/harrowgate/internal/proto/cursor"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -96,7 +98,7 @@ func (w *Writer[Text]) Append(b []byte, r *Record[Text]) []byte {
 		b = append(b, `,"cancelled":true`...)
 	}
 	if !r.Withheld {
-		b = append(base64.StdEncoding.AppendEncode(append(b, `,"payload":"`...), r.Payload), '"')
+		b = append(appendBase64(append(b, `,"payload":"`...), r.Payload), '"')
 	}
 	if w.Place != nil {
 		w.Place.Groups[w.ServedBy] = w.Place.Groups[w.ServedBy].At(wire.Commit(r.Commit))
@@ -114,10 +116,18 @@ func appendHeaders(b []byte, headers wire.Headers) []byte {
 		if utf8.Valid(value) {
 			b = appendText(append(b, `,"value":`...), value)
 		} else {
-			b = append(base64.StdEncoding.AppendEncode(append(b, `,"value_base64":"`...), value), '"')
+			b = append(appendBase64(append(b, `,"value_base64":"`...), value), '"')
 		}
 	}
 	return append(b, "}]"...)
+}
+
+// appendBase64 uses vector instructions, without which it would take half of a line's time.
+func appendBase64(b, data []byte) []byte {
+	start, size := len(b), base64.StdEncoding.EncodedLen(len(data))
+	b = slices.Grow(b, size)[:start+size]
+	base64.StdEncoding.Encode(b[start:], data)
+	return b
 }
 
 func appendText[Text string | []byte](b []byte, text Text) []byte {
