@@ -209,17 +209,27 @@ func (r Reader) Find(prefixes [][]byte) (ops []vsr.Op, sparse bool, cost int, _ 
 	if contents, err = r.Load(leaves...); err != nil {
 		return nil, false, 0, err
 	}
+	// Every pass of a wide reader comes this way, so the search ends as soon as it has too many.
+	most, dense := r.blocks/2+1, false
+	tooMany := func() bool {
+		slices.Sort(ops)
+		ops = slices.Compact(ops)
+		return len(ops) > most
+	}
 	for _, c := range contents {
 		cost += len(c.leaf)
 		eachTopic(c.leaf, func(topic, encoded []byte) bool {
 			if slices.ContainsFunc(prefixes, func(prefix []byte) bool { return bytes.HasPrefix(topic, prefix) }) {
 				ops = appendOps(ops, r.table[0].First, encoded)
 			}
-			return true
+			dense = len(ops) > 2*most && tooMany()
+			return !dense
 		})
+		if dense {
+			return nil, false, cost, nil
+		}
 	}
-	slices.Sort(ops)
-	if ops = slices.Compact(ops); len(ops) > r.blocks/2+1 {
+	if tooMany() {
 		return nil, false, cost, nil
 	}
 	return slices.DeleteFunc(ops, func(op vsr.Op) bool { return op < r.First || op > r.Last }), true, cost, nil
