@@ -10,9 +10,17 @@ import (
 )
 
 func FuzzLinesAreWhatEncodingJSONWrites(f *testing.F) {
+	everyByte := make([]byte, 3*256)
+	for i := range everyByte {
+		everyByte[i] = byte(i)
+	}
 	for _, topic := range []string{"meters/7", "", `a"b\c`, "<b>&", "Zürich/水", "\u2028", "\x7f\xff"} {
 		f.Add(topic, []byte(topic))
 	}
+	for size := range 130 { // longer payloads take the vector instructions
+		f.Add("t", everyByte[size:][:size])
+	}
+	f.Add("t", everyByte)
 	f.Fuzz(func(t *testing.T, topic string, payload []byte) {
 		want, err := json.Marshal(struct {
 			Commit     uint64 `json:"commit"`
