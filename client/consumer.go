@@ -29,6 +29,10 @@ const (
 // A share reads its part of that, so that its stretches stay near those of the other shares.
 const stretchBytes = 8 << 20
 
+// Going over to stretches takes three handshakes, and wastes the 16 MiB that the edge has read ahead.
+// That costs about spreadAfter, so a consumer does it only once it has been behind for as long.
+const spreadAfter = 100 * time.Millisecond
+
 // Errors that end a [Consumer], for errors.Is. So do [ErrRejected] and [ErrClosed].
 var (
 	ErrTruncated    = consumer.ErrTruncated
@@ -149,7 +153,8 @@ func NewConsumer(cfg ConsumerConfig) (*Consumer, error) {
 	}
 	config := consumer.Config{
 		Prefix: cfg.Prefix, Name: cfg.Name,
-		KeepAlive: cmp.Or(cfg.KeepAlive, keepAlive), Edges: len(cfg.Edges), StretchBytes: stretch, Rejected: ErrRejected, Random: rand.Uint64,
+		KeepAlive: cmp.Or(cfg.KeepAlive, keepAlive), Edges: len(cfg.Edges), StretchBytes: stretch, SpreadAfter: spreadAfter,
+		Rejected: ErrRejected, Random: rand.Uint64,
 		SkipReleased: cfg.SkipReleased, Rewinds: cfg.Rewind, Gateway: role == pki.RoleGateway, IsReplaced: edges.succession.isReplaced,
 	}
 	if config.Wake, err = cfg.wakeConfig(edges.transport); err != nil {

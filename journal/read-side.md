@@ -157,7 +157,7 @@ Any later view needs the vote of one of that quorum, so none had committed anyth
 
 While shares catch up, one that gets 96 to 384 MiB ahead of a quick one waits up to 300 ms for each read, so that the cache still serves both. A share near the end of the log never waits.
 
-One connection carries only so much. A Go consumer that is 16 MiB behind, and waits for records, reads stretches of 8 MiB on four connections, to different
+One connection carries only so much. A Go consumer that is still 16 MiB behind after 100 ms, and waits for records, reads stretches of 8 MiB on four connections, to different
 edges if it has them, and holds up to six stretches. A stretch that takes three times as long as the last one is read from another edge instead. A consumer whose records have
 been coming steadily leaves an edge that is silent for a second. Gateways keep to one connection.
 

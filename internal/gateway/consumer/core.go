@@ -87,6 +87,8 @@ type Config struct {
 	// StretchBytes is how much one connection reads in its turn, while the consumer is
 	// so far behind that it uses several. With 0 it never does.
 	StretchBytes int
+	// SpreadAfter is how long it must have been behind before it does.
+	SpreadAfter time.Duration
 	// Rejected is wrapped by the errors that say that the client has no right to what it asks.
 	Rejected error
 	Random   func() uint64
@@ -225,7 +227,7 @@ func (c *Core) Take(now time.Duration) (batch Batch, ok bool, err error) {
 	if len(c.open) > 0 {
 		batch, ok = c.takeFromStretch(now)
 	} else if batch, ok, err = c.tracks[0].take(now); ok {
-		c.gauge(&batch)
+		c.gauge(now, &batch)
 	} else if err == nil {
 		c.spreadIfBehind(now)
 	}

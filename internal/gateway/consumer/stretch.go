@@ -1,6 +1,7 @@
 package consumer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -29,6 +30,9 @@ type stretches struct {
 	span  uint64      // commit numbers that hold about Config.StretchBytes; 0 if that is not known
 	took  time.Duration
 	ended time.Duration // when the last were done with
+	due   time.Duration // when it will have been behind for Config.SpreadAfter; 0 while it is not behind
+	// uncut is the end of the last stretch that could not be read. The first track reads alone as far as that.
+	uncut wire.Commit
 }
 
 type stretch struct {
@@ -41,10 +45,12 @@ type stretch struct {
 
 // gauge learns from a batch of the first track how far behind the consumer is.
 // Among released records it stays with that track, which knows what it is owed.
-func (c *Core) gauge(b *Batch) {
+func (c *Core) gauge(now time.Duration, b *Batch) {
 	c.head, c.span = b.Head, 0
-	if b.Count > 0 && !b.CaughtUp && b.After >= b.Floor {
-		c.span = c.spanOf(uint64(b.Through-b.After), len(b.Data))
+	if b.CaughtUp {
+		c.due = 0
+	} else if b.Count > 0 && b.After >= b.Floor {
+		c.span, c.due = c.spanOf(uint64(b.Through-b.After), len(b.Data)), cmp.Or(c.due, now+c.tracks[0].config.SpreadAfter)
 	}
 }
 
@@ -56,6 +62,9 @@ func (c *Core) spanOf(numbers uint64, bytes int) uint64 {
 func (c *Core) spreadIfBehind(now time.Duration) {
 	l := c.tracks[0]
 	if c.span == 0 || l.config.StretchBytes == 0 || !l.placed || l.at.Skips() || l.timeouts > 0 || l.at.After+wire.Commit(2*c.span) > c.head {
+		return
+	}
+	if now < c.due || l.at.After < c.uncut {
 		return
 	}
 	config := l.config
@@ -95,11 +104,16 @@ func (c *Core) collect(now time.Duration) {
 	if len(c.open) == 0 {
 		return
 	}
-	for _, s := range c.open {
+	for i, s := range c.open {
 		l := s.track
-		if c.tracks[0].err != nil || l != nil && (l.spoiled || l.err != nil) {
+		if l != nil && l.spoiled {
+			c.giveUpFrom(i)
+		}
+		if c.tracks[0].err != nil || l != nil && l.err != nil || len(c.open) == 0 {
 			c.rejoin(now)
 			return
+		} else if i == len(c.open) {
+			break
 		}
 		for ; l != nil && len(l.batches) > 0 && s.held < 2*l.config.StretchBytes; l.batches[0], l.batches = (Batch{}), l.batches[1:] {
 			b := l.batches[0]
@@ -116,6 +130,18 @@ func (c *Core) collect(now time.Duration) {
 			c.rejoin(now)
 		}
 	}
+}
+
+// giveUpFrom drops a stretch that cannot be read, and those after it. The ones before it are sound.
+// That is usual at a change of primary, since a stretch may end at a number that the log has skipped.
+func (c *Core) giveUpFrom(first int) {
+	for _, s := range c.open[first:] {
+		if s.track != nil {
+			s.track.rest()
+		}
+	}
+	c.uncut = c.open[first].until
+	c.open = slices.Delete(c.open, first, len(c.open))
 }
 
 func (c *Core) takeFromStretch(now time.Duration) (batch Batch, ok bool) {
@@ -148,7 +174,10 @@ func (c *Core) free() (best *track) {
 func (c *Core) shareOut(now time.Duration) (due time.Duration) {
 	c.collect(now)
 	if len(c.open) == 0 {
-		return c.dismissHelpers(now)
+		if due = c.dismissHelpers(now); c.span != 0 && now < c.due {
+			due = min(due, c.due) // so that an owner that waits calls Take
+		}
+		return due
 	}
 	for l := c.free(); l != nil; l = c.free() {
 		s, end := c.open[0], c.open[len(c.open)-1].until
@@ -162,7 +191,7 @@ func (c *Core) shareOut(now time.Duration) (due time.Duration) {
 			s.track.rest()
 			s.track.leave(now, ErrSlow)
 			s.track, s.began, c.took = l, now, 2*c.took+slowSlack // in case it is the consumer's own link
-		case len(c.open) < maxOpen && end+wire.Commit(c.span) <= c.head:
+		case len(c.open) < maxOpen && end >= c.uncut && end+wire.Commit(c.span) <= c.head:
 			c.begin(now, l, wire.Place{Accepted: c.taken.Accepted}.At(end))
 		default:
 			return due
