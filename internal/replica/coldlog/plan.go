@@ -8,6 +8,7 @@ import (
 	"corvale.example/harrowgate/internal/archive/volume"
 	"corvale.example/harrowgate/internal/proto/balance"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/archived"
 	"corvale.example/harrowgate/internal/replica/logread"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -71,9 +72,12 @@ func (l *Log) Plan(q *logread.Query, layout balance.Stripes) (wide bool) {
 	}
 	stripe := layout.After(from)
 	room, stride := l.want(from, layout.End(from), l.cache.size/aheadShare), l.cache.stripes.stride(stripe)
-	for i := uint64(1); stride > 0 && i <= aheadStripes && room > 0; i++ {
-		after := wire.Commit(stripe+i*stride) * wire.Commit(layout)
-		room = l.want(after, layout.End(after), room)
+	for i := uint64(1); stride > 0 && i <= aheadStripes; i++ {
+		if after := wire.Commit(stripe+i*stride) * wire.Commit(layout); room > 0 {
+			room = l.want(after, layout.End(after), room)
+		} else {
+			l.wantPages(after, layout.End(after))
+		}
 	}
 	return true
 }
@@ -103,15 +107,7 @@ func (l *Log) PlanAll(after, until wire.Commit) {
 // want asks for the blocks after one commit number through another and for their verdicts, up to so many bytes. It returns how many are left.
 func (l *Log) want(after, through wire.Commit, room int) int {
 	for volumes := l.from(after + 1); len(volumes) > 0 && volumes[0].After < through && room > 0; volumes = volumes[1:] {
-		r, err := l.open(&volumes[0])
-		var rows []volume.Row
-		if err == nil {
-			rows, err = r.RowsAt(after + 1)
-		}
-		if v := &volumes[0]; r.Head != nil && len(l.prefix) > 0 && v != l.searched { // its pass will ask the index before it reads a block
-			l.searched = v
-			_, _, _, _ = r.Find([][]byte{l.prefix})
-		}
+		r, rows, err := l.approach(&volumes[0], after)
 		for err == nil && len(rows) > 0 {
 			n := 0
 			for ; n < len(rows) && rows[n].After < through && room > 0; n++ {
@@ -130,6 +126,27 @@ func (l *Log) want(after, through wire.Commit, room int) int {
 		}
 	}
 	return room
+}
+
+// wantPages asks only for the pages that lead to those blocks. That takes three requests in a row, so it must begin earlier.
+func (l *Log) wantPages(after, through wire.Commit) {
+	volumes := l.from(after + 1)
+	for i := 0; i < min(len(volumes), aheadVolumes/aheadStripes) && volumes[i].After < through; i++ {
+		_, _, _ = l.approach(&volumes[i], after) // it has asked for what it lacks
+	}
+}
+
+// approach returns a volume's first rows after a commit number. It also asks the index, as a pass will before it reads a block.
+func (l *Log) approach(v *archived.Volume, after wire.Commit) (r volume.Reader, rows []volume.Row, err error) {
+	if r, err = l.open(v); err != nil {
+		return r, nil, err
+	}
+	rows, err = r.RowsAt(after + 1)
+	if len(l.prefix) > 0 && v != l.searched {
+		l.searched = v
+		_, _, _, _ = r.Find([][]byte{l.prefix})
+	}
+	return r, rows, err
 }
 
 // planMatches asks for the pages and blocks that lead to a narrow prefix's next entries.
