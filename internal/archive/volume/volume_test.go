@@ -200,7 +200,7 @@ func TestOneTopicAmongManyCostsAFewPages(t *testing.T) {
 func TestAWideSearchEndsOnceItHasFoundTooMuch(t *testing.T) {
 	s, label := bind(t, makeLog(rand.New(rand.NewPCG(1, 0)), 2000, 300, 1000), Usual, nil)
 	r, _ := Open(s, &label)
-	r.Head.Bytes *= 1000 // as if the records had payloads, so that the index is a small part
+	r.Bytes *= 1000 // as if the records had payloads, so that the index is a small part
 	before := s.read
 	if _, sparse, cost, err := r.Find([][]byte{[]byte("m/")}); sparse || err != nil || cost == 0 || cost > (s.read-before)/4 {
 		t.Errorf("it decodes %d bytes of the %d that it has read, and finds %v, %v", cost, s.read-before, sparse, err)
