@@ -40,9 +40,6 @@ func (s *server) serveLink(_ context.Context, c *conn) error {
 	var err error
 	s.enter(func() {
 		edge, err = s.node.Connect(c.speaks, func(frame []byte) {
-			if isOfBacklog(frame) {
-				procs.Raise()
-			}
 			if !s.post(out, frame) {
 				c.close()
 			}

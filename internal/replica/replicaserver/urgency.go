@@ -4,19 +4,11 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/procs"
-	"corvale.example/harrowgate/internal/proto/wire"
-	"corvale.example/harrowgate/internal/replica/logread"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 // A log lane that usually rests for less than leastLogRest has writers in a hurry, or a slow disk.
 const leastLogRest = 2 * time.Millisecond
-
-// isOfBacklog reports whether a frame for an edge shows a reader that is far behind. Its next
-// answers are read from the disk, decoded and encrypted side by side, if there are processors for that.
-func isOfBacklog(frame wire.Frame) bool {
-	return len(frame) >= logread.DefaultBytes/2 && frame.Type() == wire.TypeDelivery
-}
 
 // urgency tells package procs what processor time does not show: that a lone processor would
 // keep writes waiting, behind a long job or a call to the disk. The node's lock guards it.
