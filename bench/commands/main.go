@@ -101,7 +101,7 @@ GOMAXPROCS=%d exec taskset -c $cores %s "$@"
 	}
 	return local.Start(ctx, local.Options{
 		Binary: binary, Dir: filepath.Join(work, "cluster"), Groups: groups, Replicas: replicas, Edges: *edges,
-		Commands: []string{"commands/"}, DiskBudget: 1024 * config.MiB, Faults: *syncs > 0,
+		Commands: []string{"commands/", "$drill/broadcast/"}, DiskBudget: 1024 * config.MiB, Faults: *syncs > 0,
 	})
 }
 
