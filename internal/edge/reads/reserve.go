@@ -52,7 +52,7 @@ func (u *uses) note(from source, needed bool) {
 	u[from] += (float64(wire.Flag(needed, 1)) - u[from]) / useOver
 }
 
-// cost returns what a wake-up takes of the rate.
+// cost returns what a wake-up from the reserve takes of the rate.
 func (u *uses) cost(from source) float64 { return needlessCost + (1-needlessCost)*u[from] }
 
 func (l *registered) rank() int {

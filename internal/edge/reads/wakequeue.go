@@ -159,7 +159,7 @@ func (c *Core) sendWakeUp(dials bool) bool {
 	}
 	needless := 1.0
 	if q.next().wakeIfOwed(c) {
-		c.wakeRate.credit, needless = c.wakeRate.credit-c.uses.cost(fromQueue), 0
+		c.wakeRate.credit, needless = c.wakeRate.credit-1, 0
 		c.dialRate.credit -= float64(wire.Flag(dials, 1))
 		c.passOver()
 	}

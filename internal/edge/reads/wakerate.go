@@ -26,7 +26,7 @@ const (
 	echoReviews, rateCut = 4, 0.9
 	// A full interface, which trips may not show, counts as this lateness.
 	fullLateness = 1.5
-	// Trips that are still late after braking for drainTime have another cause.
+	// Trips that are still late after braking for drainTime have another cause. So have those of drainTime after the last wake-up that has waited.
 	drainTime = time.Second
 	// Each review without a queue lets the rate grow by growthStep more than the last, up to mostGrowth. A short queue takes its part of the slack off that.
 	growthStep, mostGrowth = 0.004, 0.07
@@ -96,7 +96,7 @@ func (w *wakeRate) review(now time.Duration) {
 	if w.lateness <= 1 {
 		w.onTimeAt = now
 	}
-	blameless, slack := !w.limited || now-w.onTimeAt > drainTime, w.slack()
+	blameless, slack := !w.limitedWithin(now, drainTime) || now-w.onTimeAt > drainTime, w.slack()
 	barriers, permits := w.barriers.review(now, blameless, slack), w.permits.review(now, blameless, slack)
 	if w.permits.last != 0 {
 		less := min(max(0, w.permits.usual-w.barriers.usual), slowDisk)

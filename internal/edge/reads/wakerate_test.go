@@ -58,3 +58,20 @@ func TestTripsThatVaryByThemselvesDoNotHoldTheRateDown(t *testing.T) {
 		}
 	}
 }
+
+// On thirty machines such edges took the primary's queue for usual, and left the others only the least rate.
+func TestAnEdgeThatRunsOutOfWakeUpsNowAndThenDoesNotGetUsedToTheQueue(t *testing.T) {
+	w := newWakeRate(math.Inf(1))
+	w.barriers.usual, w.barriers.reviews = 20*time.Millisecond, usualReviews
+	for now := time.Second; now < 1900*time.Millisecond; {
+		w.barriers.begin(now)
+		for now += 100 * time.Millisecond; now%(300*time.Millisecond) == 200*time.Millisecond && w.allows(now); {
+			w.credit--
+		}
+		w.barriers.end(now)
+		w.review(now)
+	}
+	if w.barriers.usual > 20*time.Millisecond {
+		t.Errorf("it takes %v for usual", w.barriers.usual)
+	}
+}
