@@ -11,9 +11,8 @@ import (
 	"corvale.example/harrowgate/internal/edge/ration"
 )
 
-// The interface counts as full while the replies of longQueue wait for the pacer. A
-// broadcast's come in lumps, one for each trip to the primary, which take up to half as long.
-const longQueue = 40 * time.Millisecond
+// The interface counts as full while the replies of longQueue wait for the pacer.
+const longQueue = 10 * time.Millisecond
 
 // Links are an edge's links to the replicas, as a ration.Gauge needs them.
 type Links interface {
