@@ -6,8 +6,8 @@ import "time"
 // delays the others, and every write. So the excess waits asleep (wakequeue.go), and wake-ups leave at a rate that keeps the
 // edge's trips to the primary about as short as they are without them. Those wait for the same processors, links and disks.
 const (
-	// The rates are in wake-ups a second. The first takes about half a processor.
-	firstWakeRate, leastWakeRate = 5000, 2000
+	// firstWakeRate, in wake-ups a second, takes about half a processor. The rate falls no lower than one part in leastRatePart of it.
+	firstWakeRate, leastRatePart = 5000, 4
 	// The rate's worth of wakeBurst may leave at once.
 	wakeBurst = 25 * time.Millisecond
 	// The trips of each rateReview change the rate once.
@@ -66,7 +66,7 @@ func newWakeRate(most float64) wakeRate {
 	return w
 }
 
-func (w *wakeRate) least() float64 { return w.first * leastWakeRate / firstWakeRate }
+func (w *wakeRate) least() float64 { return w.first / leastRatePart }
 
 // allows reports whether another wake-up may leave.
 func (w *wakeRate) allows(now time.Duration) bool { return w.allowsIfNeeded(now, true) }
@@ -128,7 +128,7 @@ func (w *wakeRate) review(now time.Duration) {
 
 // slack returns by how much a trip may take longer than usual.
 func (w *wakeRate) slack() time.Duration {
-	usual, own := w.barriers.usual, time.Duration(ownQueue/max(w.perSecond, leastWakeRate)*float64(time.Second))
+	usual, own := w.barriers.usual, time.Duration(ownQueue/max(w.perSecond, firstWakeRate/leastRatePart)*float64(time.Second))
 	return max(tripSlack, usual/2) + min(jitterParts*w.barriers.jitter, usual) + own
 }
 
