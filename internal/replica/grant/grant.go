@@ -12,8 +12,6 @@ package grant
 
 import (
 	"cmp"
-	"fmt"
-	"os"
 	"slices"
 	"time"
 )
@@ -109,11 +107,8 @@ type Controller struct {
 	measured  time.Duration
 	opening   bool // it is the term's first, for which no grant was cut
 
-	mode, traced int
-	trace        []byte
-	past         [][2]time.Duration
-	recentRate   float64 // bytes a second
-	heavy        bool
+	recentRate float64 // bytes a second
+	heavy      bool
 }
 
 // Add returns the share of a new edge.
@@ -148,20 +143,6 @@ func (b Batch) Leave(now time.Duration) {
 
 // Passed takes the trip of an entry that has just been applied, after its batches have left.
 func (c *Controller) Passed(now, trip time.Duration) {
-	at := time.Now().UnixMilli()
-	c.mode = int(at / 3000 % 3)
-	var inside, granted, passed, busy int
-	for _, s := range c.shares {
-		inside, granted, passed = inside+s.inside, granted+int(s.bytes), passed+s.passed
-		if s.waited > 0 {
-			busy++
-		}
-	}
-	c.trace = fmt.Appendf(c.trace, "T %d %d %d %d %d %d %d %d %d\n", at, c.mode, trip.Microseconds(), (passed-c.traced)>>10, inside>>10, granted>>10, c.empty.Microseconds(), c.measuring, busy)
-	if c.traced = passed; len(c.trace) > 8000 {
-		go os.Stderr.Write(c.trace)
-		c.trace = nil
-	}
 	if c.empty == 0 {
 		c.began, c.empty = now-trip, max(trip, 1)
 		if trip > Slack/2 { // that may be distance or a queue, so the edges keep an earlier primary's grants for now
@@ -185,15 +166,12 @@ func (c *Controller) Passed(now, trip time.Duration) {
 			s.most = s.inside
 		}
 	}
-	c.began, c.quickest, c.traced = now, 0, 0
+	c.began, c.quickest = now, 0
 }
 
 // wanted returns the trip that is aimed for. A pipeline that takes over Slack/2 even when empty crosses
 // sites or slow disks. Its usual trip can be twice its quickest with no queue at all, so it gets more slack.
 func (c *Controller) wanted() time.Duration {
-	if c.mode == 1 {
-		return c.empty + 130*time.Millisecond
-	}
 	return c.empty + c.empty/4 + Slack + 2*min(max(c.empty-Slack/2, 0), Slack) + min(pausesInTrip*c.Hesitation, mostPausing)
 }
 
@@ -216,12 +194,6 @@ func (c *Controller) measure() {
 // resize ends a round.
 func (c *Controller) resize(now time.Duration) {
 	length := now - c.began
-	c.past = append(slices.DeleteFunc(c.past, func(p [2]time.Duration) bool { return now-p[0] > 300*time.Millisecond }), [2]time.Duration{now, c.quickest})
-	if c.mode == 2 {
-		for _, p := range c.past {
-			c.quickest = min(c.quickest, max(p[1], c.wanted()))
-		}
-	}
 	wanted, trip := float64(c.wanted()), float64(c.quickest)
 	factor := min(max(wanted/trip, 1.0/mostChange), mostChange)
 	c.rounds, c.slow = c.rounds+1, c.slow+1
