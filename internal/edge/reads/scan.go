@@ -257,10 +257,10 @@ func (c *Core) readAhead(r *reader, last *piece) {
 		}
 		r.pieces = slices.Insert(r.pieces, 0, rest)
 	}
-	if r.Onward || r.Ahead == 0 || r.MaxBytes != 0 || r.Limit != 0 || last.after == 0 || found*shares < size/8 || last.until == 0 && !last.answer.Full && shares == 1 {
+	if r.Onward || r.Ahead == 0 || r.MaxBytes != 0 || r.Limit != 0 || found*shares < size/8 || last.until == 0 && !last.answer.Full && shares == 1 {
 		return
 	}
-	span := max(1, (r.After-last.after)*wire.Commit(size)/wire.Commit(found))
+	span := max(1, (r.After-last.beginning())*wire.Commit(size)/wire.Commit(found))
 	for len(r.pieces) < pieces {
 		after := r.After
 		if n := len(r.pieces); n > 0 {
@@ -280,6 +280,15 @@ func (c *Core) readAhead(r *reader, last *piece) {
 		}
 		r.pieces = append(r.pieces, p)
 	}
+}
+
+// beginning returns the commit number after which an answered piece has read. One from the oldest record began at its first.
+func (p *piece) beginning() wire.Commit {
+	var first wire.Record
+	if _, err := first.NextStamped(p.answer.Data); p.after != 0 || err != nil {
+		return p.after
+	}
+	return first.Commit - 1
 }
 
 func (c *Core) dropPieces(r *reader) {
