@@ -37,9 +37,11 @@ func openSocket(t *testing.T, d *Door) *net.UDPConn {
 func TestEachDatagramReachesTheCoreOnce(t *testing.T) {
 	for name, read := range map[string]func(context.Context, *Door){
 		"as the load decides": func(ctx context.Context, d *Door) { d.read(ctx) },
-		"through several shifts": func(ctx context.Context, d *Door) {
-			for readers := d.newTeam(); ctx.Err() == nil; {
-				readers.work(ctx)
+		"by teams of each size": func(ctx context.Context, d *Door) {
+			for readers, turn := d.newTeam(), 0; ctx.Err() == nil; turn++ {
+				briefly, stop := context.WithTimeout(ctx, shift/4)
+				readers.work(briefly, 1+turn%len(d.sockets))
+				stop()
 			}
 		},
 	} {

@@ -13,7 +13,7 @@ type waiter interface {
 	nap(time.Duration)
 }
 
-// blocking waits in system calls. That holds a thread, which the kernel wakes even while Go's processors are too busy to poll.
+// blocking waits in system calls. Each holds one of Go's processors, for which the links' readers and writers may then wait.
 type blocking struct{}
 
 func (blocking) await(polled []unix.PollFd, timeout int) bool {
