@@ -70,7 +70,7 @@ type Step struct {
 }
 
 // Follow sets GOMAXPROCS to the first step that keeps up, and otherwise to its present value, until ctx ends.
-// A process runs it at most once at a time.
+// Beside more than one processor it adds one for each Perch. A process runs it at most once at a time.
 func Follow(ctx context.Context, steps ...Step) {
 	all := Most()
 	var l ladder
@@ -86,6 +86,7 @@ func Follow(ctx context.Context, steps ...Step) {
 	defer runtime.GOMAXPROCS(all)
 	defer startKernelTimers()()
 	defer alone.Store(false)
+	defer spared.Store(false)
 	timer := NewTimer(0)
 	defer timer.Stop()
 	scanned := []metrics.Sample{{Name: "/gc/scan/total:bytes"}}
@@ -104,9 +105,14 @@ func Follow(ctx context.Context, steps ...Step) {
 			metrics.Read(scanned)
 			l.sample(reading{at: now, spent: processorTime(), hurried: hurried.Swap(false), late: now-due > lateAfter, scanned: scanned[0].Value.Uint64()})
 		}
-		if wanted := l.count(all); wanted != count {
-			count = wanted
+		wanted, extra := l.count(all), int(perches.Load())
+		if wanted == 1 || !canSleep {
+			extra = 0
+		}
+		if wanted+extra != count {
+			count = wanted + extra
 			alone.Store(count == 1)
+			spared.Store(extra > 0)
 			runtime.GOMAXPROCS(count) // which stops the world, after any collection that is under way
 		}
 	}

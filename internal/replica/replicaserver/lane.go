@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"corvale.example/harrowgate/internal/base/procs"
 	"corvale.example/harrowgate/internal/ops/telemetry"
 	"corvale.example/harrowgate/internal/replica/fetches"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -31,7 +32,8 @@ type job struct{ work, done func() }
 // A lane runs jobs one at a time, in order. Its queue has no limit of its
 // own: the node bounds the work that it has outstanding.
 type lane struct {
-	wake chan struct{}
+	wake  chan struct{}
+	perch *procs.Perch // only the log's has one
 
 	mu   sync.Mutex
 	jobs []job
@@ -40,13 +42,21 @@ type lane struct {
 // maxUnfinished is how far a lane's work may be ahead of its dones.
 const maxUnfinished = 8
 
-func newLane() *lane { return &lane{wake: make(chan struct{}, 1)} }
+func newLane(which vsr.Lane) *lane {
+	l := &lane{wake: make(chan struct{}, 1)}
+	if which == vsr.LaneLog {
+		l.perch = procs.NewPerch()
+	}
+	return l
+}
 
 func (l *lane) add(j job) {
 	l.mu.Lock()
 	l.jobs = append(l.jobs, j)
 	l.mu.Unlock()
-	signal(l.wake)
+	if signal(l.wake); l.perch != nil {
+		l.perch.Rouse()
+	}
 }
 
 // run works until ctx ends. It calls each job's done through enter, in order. While
@@ -64,7 +74,13 @@ func (l *lane) run(ctx context.Context, enter func(func()), timing prometheus.Ob
 	})
 	defer finisher.Wait()
 	defer close(finished)
+	if l.perch != nil {
+		defer l.perch.Open()()
+	}
 	for {
+		if l.perch != nil {
+			l.perch.Wait(l.wake)
+		}
 		select {
 		case <-ctx.Done():
 			return

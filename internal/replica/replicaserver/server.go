@@ -231,7 +231,7 @@ func newServer(cfg config.Replica, options Options) *server {
 	s.process, s.clocks.machine = s.Random(), steady.Unslewed()
 	s.revocations.unsaved = make(chan struct{}, 1)
 	for i := range s.lanes {
-		s.lanes[i] = newLane()
+		s.lanes[i] = newLane(vsr.Lane(i))
 	}
 	return s
 }
