@@ -126,10 +126,10 @@ A replica's core is behind one lock, and each event (a message, a tick, finished
 Slow work runs outside the lock on five lanes (log, apply, decode, read, bulk), all but decode in order, and consumers' reads on a pool of their own.
 The bulk lane does checkpoints, repair and trimming. The decode lane parses large entries while they are replicated or wait to be applied, two at a time.
 So a sync, a checkpoint or a peer's catch-up never delays a heartbeat. A busy backup applies every 5 ms, or every 10 ms if it has no readers, since no write waits for that.
-A replica runs on three of Go's processors while those keep up, by the edge's rule below. A backup with under 0.4 cores of patient writes runs on one, and so does an idle primary.
+A replica runs on three of Go's processors while those keep up, by the edge's rule below. A backup with under 0.4 cores of patient writes runs on one, and so does an idle primary. Beside more than one, its log has [a processor of its own](waiting-for-processors.md).
 
 Each core of an edge is also behind one lock. Its doors decrypt, parse and verify checksums before they take it.
-The datagram door has a socket for each processor, beside [one for priority credentials](../docs/internals/edges.md#who-first). One goroutine reads the former until it falls behind. Then each socket has its own reader, and those queue their batches for one goroutine, so that none waits for the lock.
+The datagram door has a socket for each processor, beside [one for priority credentials](../docs/internals/edges.md#who-first). One goroutine reads the former until it falls behind. Then a team of two or more shares them, by how much work there is, and those queue their batches for one goroutine, so that none waits for the lock.
 
 An edge runs on one of Go's processors while that keeps up, since waking threads would cost it half as much again. It takes all of `GOMAXPROCS` when it is over 85% busy (half that if writers are in a hurry), or requests have queued for 20 ms, or it has over 256 MiB of heap to scan. That is `internal/base/procs`.
 So its frequent calls must not hold a thread: they wait in Go's poller, and so do its timers. An edge without work ticks every 50 ms, and not every 10.
