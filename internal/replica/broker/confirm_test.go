@@ -11,8 +11,8 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// twins are two brokers that are given the same commands. The quick one gets advances briefly, as edges send them. The other gets
-// them whole, and is restarted before each entry, so it takes no short way and has nothing at hand that only saves time.
+// twins are two brokers that are given the same commands. The quick one gets advances as edges send them. The other gets them with a filter that means
+// the same and is not the position's, and is restarted before each entry. So it takes no short way, and has nothing at hand that only saves time.
 type twins struct {
 	*rand.Rand
 	t            *testing.T
@@ -39,8 +39,8 @@ func (w *twins) commit(quick, plain []byte) (answers []byte) {
 	}
 	w.quick.now += 100 * time.Millisecond
 	w.plain.now = w.quick.now
-	answers = w.quick.commitEntry(pad(quick, len(plain)-len(quick))).Answers
-	if want := w.plain.commitEntry(pad(plain, 0)).Answers; !bytes.Equal(answers, want) {
+	answers = w.quick.commitEntry(pad(quick, max(0, len(plain)-len(quick)))).Answers
+	if want := w.plain.commitEntry(pad(plain, max(0, len(quick)-len(plain)))).Answers; !bytes.Equal(answers, want) {
 		w.t.Fatalf("op %d is answered\n%x, want\n%x", w.quick.head.Op, answers, want)
 	}
 	requireSameState(w.t, w.quick.Broker, w.plain.Broker)
@@ -100,6 +100,7 @@ func (w *twins) advance() {
 		for _, differ := range []func(){
 			func() { p.Commit -= wire.Commit(w.IntN(int(min(head, 300)))) }, func() { p.Commit = head + 1000 }, func() { heard = c.Made - 1 }, func() { denied = 1 },
 			func() { p.Untold = true }, func() { p.Unsubscribed = c.Filter != "" }, func() { p.Optional = true }, func() { p.Accepted = head },
+			func() { p.Unhanded = wire.Unhanded{{After: head / 2, Through: head}} },
 		} {
 			if w.IntN(12) == 0 {
 				differ()
@@ -108,13 +109,24 @@ func (w *twins) advance() {
 		if w.IntN(4) > 0 {
 			p.View = w.quick.lineage.Views().At(p.Commit).ID
 		}
+		brief := p.MayBeBrief() && w.IntN(2) == 0
+		switch n := w.IntN(12); {
+		case !brief && n == 0:
+			p.Made--
+		case !brief && n == 1 && c.Filter == "":
+			p.Prefix = []byte("other/")
+		}
 		p.ID = p.Check()
 		cmd := w.from(c.Owner, &p)
-		cmd.Heard, cmd.Denied = heard, denied
-		if plain = cmd.Append(plain); p.MayBeBrief() {
+		if cmd.Heard, cmd.Denied = heard, denied; brief {
 			cmd.PackAdvance(&p, nil)
 		}
 		quick = cmd.Append(quick)
+		if p.Filter = nil; c.Filter == "" {
+			p.Filter = append(slices.Clip(p.Prefix), '#')
+		}
+		cmd.Packed, cmd.Body = false, wire.Frame(p.Append(nil)).Body()
+		plain = cmd.Append(plain)
 	}
 	w.commit(quick, plain)
 }

@@ -26,9 +26,9 @@ const (
 func (st *State) RunPosition(out *[]byte) {
 	var p wire.Position
 	var c consumer
-	named, err := st.decodePosition(&p, &c)
-	if named != 0 && p.Commit < st.entry.At && st.isPlainRise(&c, &p) {
-		st.risePlainly(named, &c, &p, out)
+	rising, err := st.decodeRise(&p, &c)
+	if rising != 0 && st.isPlainRise(&c, &p) {
+		st.risePlainly(rising, &c, &p, out)
 		return
 	}
 	if err != nil || p.Made != 0 && !st.entry.Format.Has(rule.LateCommandChecks) || st.entry.Format < p.Format() {

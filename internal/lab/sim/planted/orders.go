@@ -24,18 +24,21 @@ var orderBugs = []bug{
 	{"orders: the index lacks recipients", "internal/replica/logindex/builder.go", "previous = b.text[len(b.text)-len(topic):]", "previous = topic"},
 }
 
-const briefAdvances = "internal/replica/topiclog/brief.go"
+const rises = "internal/replica/topiclog/rise.go"
 
 var shortWaysTest = unitTest("replica/broker", "TestTheShortWaysOfABroadcast")
 
 // shortWayBugs take a way that only saves time where it gives another result.
 var shortWayBugs = map[bug][]string{
-	{"short ways: a denied advance passes", briefAdvances, " && cmd.Denied == 0", ""}:                                                       shortWaysTest,
-	{"short ways: an advance for an earlier position passes", briefAdvances, " && c.created <= cmd.Heard", ""}:                              shortWaysTest,
-	{"short ways: an ended subscription stays so", briefAdvances, "c.standing == active && ", ""}:                                           shortWaysTest,
-	{"short ways: a notice stays owed", briefAdvances, " && !c.untold", ""}:                                                                 shortWaysTest,
-	{"short ways: an acceptance stays", briefAdvances, " && c.acceptance == acceptance{}", ""}:                                              shortWaysTest,
-	{"short ways: another history's number passes", briefAdvances, "!st.lineage.Skips().Holds(p.Commit) && ", ""}:                           shortWaysTest,
-	{"short ways: a repeated advance is logged", briefAdvances, "return ref != 0 && p.Commit > c.position", "return ref != 0"}:              shortWaysTest,
+	{"short ways: a denied advance passes", rises, " && cmd.Denied == 0", ""}:                                                               shortWaysTest,
+	{"short ways: an advance for an earlier position passes", rises, " && c.created <= cmd.Heard", ""}:                                      shortWaysTest,
+	{"short ways: an ended subscription stays so", rises, "c.standing == active && ", ""}:                                                   shortWaysTest,
+	{"short ways: a notice stays owed", rises, " && !c.untold", ""}:                                                                         shortWaysTest,
+	{"short ways: an acceptance stays", rises, " && c.acceptance == acceptance{}", ""}:                                                      shortWaysTest,
+	{"short ways: another history's number passes", rises, "!st.lineage.Skips().Holds(p.Commit) && ", ""}:                                   shortWaysTest,
+	{"short ways: a repeated advance is logged", rises, "p.Commit <= c.position {", "p.Commit < c.position {"}:                              shortWaysTest,
+	{"short ways: a command that ran out is confirmed", rises, "p.Commit, p.Unhanded)", "p.Commit, nil)"}:                                   shortWaysTest,
+	{"short ways: an advance for a deleted position passes", rises, " && c.created <= p.Made", ""}:                                          shortWaysTest,
+	{"short ways: another prefix passes", rises, " && c.prefix == string(p.Prefix)", ""}:                                                    shortWaysTest,
 	{"short ways: a released record counts as retained", "internal/replica/topiclog/topics.go", "max(t.lostThrough, first-1)", "first - 1"}: shortWaysTest,
 }
