@@ -16,7 +16,7 @@ type division struct {
 // without the log. choose is given each command and its place in the batch.
 func (n *Node) divide(from *Edge, b *wire.Batch, choose func(i int, cmd *wire.Command) bool) error {
 	d, logged, refused := new(division), *b, *b
-	logged.Commands, refused.Commands = nil, nil
+	logged.Commands, refused.Commands = make([]byte, 0, len(b.Commands)), nil
 	var cmd wire.Command
 	barrier := false
 	for commands := b.Commands; len(commands) > 0; {
@@ -70,7 +70,7 @@ func (d *division) join(logged bool, frame []byte) []byte {
 	for i := range parts {
 		_ = parts[i].Decode(wire.Frame(d.answers[i]).Body()) // the broker has just made them
 	}
-	whole := wire.BeginAnswers(nil, parts[0].ID)
+	whole := wire.BeginAnswers(make([]byte, 0, len(d.answers[0])+len(d.answers[1])), parts[0].ID)
 	for _, logged := range d.logged {
 		part := &parts[wire.Flag(logged, 1)]
 		_, rest, _ := wire.NextAnswer(part.Frames)

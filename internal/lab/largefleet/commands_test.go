@@ -3,6 +3,7 @@ package largefleet
 import (
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"testing"
 
 	"corvale.example/harrowgate/internal/base/heap"
@@ -39,7 +40,8 @@ func positioned(frames []byte) (answers []wire.Positioned) {
 
 // BenchmarkFleetCommand gives the apply lane's time for each recipient of a fleet command, in a group that has only commands:
 // to store its record, to review it once, to permit its hand-over, and to take its confirmation. The first command makes
-// the recipients' topics, and the second finds them. Equal builds print the same digest and the same sum of all answers.
+// the recipients' topics, and the second finds them. A third command is a separate write for each.
+// Builds that agree print the same digest and the same sum of all answers.
 func BenchmarkFleetCommand(b *testing.B) {
 	heap.PreferHugePages()
 	heap.LimitGarbage()
@@ -65,6 +67,7 @@ func BenchmarkFleetCommand(b *testing.B) {
 	for _, id := range []string{"first", "second"} {
 		p.broadcast(b, id, recipients, opened)
 	}
+	p.writeSeparately(b, recipients, opened)
 	b.ReportMetric(0, "ns/op")
 	b.Logf("the digest is %x, and the sum of the answers %x", p.Digest(), p.answered.Sum32())
 }
@@ -118,5 +121,45 @@ func (p *primary) broadcast(b *testing.B, id string, recipients []int, opened []
 	})
 	if b.ReportMetric(total, id+"-ns"); int(p.ask(status).Counts[wire.FateDelivered]) != len(names) {
 		b.Fatalf("of %d recipients: %+v", len(names), p.ask(status))
+	}
+}
+
+// writeSeparately has one session write a command to a new topic of each recipient.
+func (p *primary) writeSeparately(b *testing.B, recipients []int, opened []wire.Positioned) {
+	m, next, commits := p.meters, wire.RequestNum(1), []wire.Commit{}
+	submit := func(dst []byte, s *wire.Submit) []byte {
+		c := wire.Command{Gateway: true, Heard: p.head.Last, Name: []byte("room")}
+		c.Pack(s, nil)
+		return c.Append(dst)
+	}
+	p.control = false
+	id := wire.SessionID(p.head.Last + 1)
+	p.commit(1, func(dst []byte) ([]byte, int) {
+		return submit(dst, &wire.Submit{Nonce: wire.Nonce{1}, Since: p.head.Last, Window: wire.MaxWindow}), 1
+	})
+	p.stage(b, "separate write", func() int {
+		for entry := range slices.Chunk(recipients, entryCommands) {
+			p.commit(len(entry), func(dst []byte) ([]byte, int) {
+				for i, meter := range entry {
+					write := wire.Write{Checksum: 1, Topic: m.appendName(nil, "commands/", meter, "/price"), Payload: m.noise[:48]}
+					dst = submit(dst, &wire.Submit{Session: id, First: next, Writes: []wire.Write{write}})
+					next, commits = next+1, append(commits, p.head.Last+1+wire.Commit(i))
+				}
+				return dst, len(entry)
+			})
+		}
+		return len(recipients)
+	})
+	spent, order := p.spent, m.random.Perm(len(recipients))
+	p.control = true
+	p.stage(b, "separate confirm", func() int {
+		return p.each(len(order), 1, func(m *meters, dst []byte, i int, heard wire.Commit) []byte {
+			meter := recipients[order[i]]
+			return m.appendBriefConfirm(dst, meter, &opened[meter], commits[order[i]], heard)
+		})
+	})
+	b.ReportMetric(float64(spent+p.spent)/float64(len(recipients)), "separate-ns")
+	if positioned(p.parts[0].Answers); p.Stats().Table.Counts.Applied != uint64(len(recipients)) {
+		b.Fatalf("of %d writes: %+v", len(recipients), p.Stats())
 	}
 }

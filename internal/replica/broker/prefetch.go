@@ -154,6 +154,7 @@ func (b *Broker) prefetchGroup() {
 	topics.SavedTopics(a.guesses)
 	b.tags.Prefetch(&a.tags)
 	if slices.Contains(a.guesses, 0) {
+		topics.Places(a.topics[a.guessed:][:writes]) // only the scout has looked there
 		for i := first; i < a.prefetched; i++ {
 			topics.Maker(&a.steps[i].Command.Key)
 		}

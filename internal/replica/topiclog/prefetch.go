@@ -151,6 +151,9 @@ func (p Prefetcher) Topics(refs []flat.Ref) {
 // SavedTopics asks for what changing some topics will touch while a checkpoint is being written.
 func (p Prefetcher) SavedTopics(refs []flat.Ref) { p.topics.pool.FetchSaved(refs) }
 
+// Places asks for where topics with these hashes would be added.
+func (p Prefetcher) Places(hashes []uint64) { p.topics.index.Fetch(hashes) }
+
 // Maker asks for the count of the topics that a credential has made.
 func (p Prefetcher) Maker(credential *wire.Key) { p.topics.made.Fetch(makerOf(credential)) }
 
