@@ -44,13 +44,18 @@ func (p *proposal) ExpectsSuccessor() bool { return p.patience > 0 }
 // answerBytes is about what one commit number adds to a batch's answers.
 const answerBytes = 64
 
+// answerRoom is about what a batch's answers take. A permit is a sixteenth of its request, and a fleet command's part has one answer for all its numbers.
+func (s *sender) answerRoom() int {
+	return min((1+s.numbers)*answerBytes+s.size/16, 2*(answerBytes+s.size))
+}
+
 // beginAnswers runs on the apply lane.
 func (p *proposal) beginAnswers() []broker.Part {
 	p.parts = make([]broker.Part, len(p.senders))
 	for i, s := range p.senders {
 		p.parts[i].Size = s.size
 		if s.edge != nil {
-			p.parts[i].Answers = wire.BeginAnswers(make([]byte, 0, (1+s.numbers)*answerBytes), s.id)
+			p.parts[i].Answers = wire.BeginAnswers(make([]byte, 0, s.answerRoom()), s.id)
 		}
 	}
 	return p.parts
