@@ -98,7 +98,8 @@ func (w *twins) advance() {
 		p := wire.Position{Op: wire.PositionAdvance, Commit: head, Name: []byte(c.Name), Prefix: []byte(c.Prefix), Filter: []byte(c.Filter), Made: c.Made}
 		heard, denied := head, uint16(0)
 		for _, differ := range []func(){
-			func() { p.Commit -= wire.Commit(w.IntN(int(min(head, 300)))) }, func() { p.Commit = head + 1000 }, func() { heard = c.Made - 1 }, func() { denied = 1 },
+			func() { p.Commit -= wire.Commit(w.IntN(int(min(head, 300)))) }, func() { p.Commit = head + 1000 }, func() { p.Commit = c.Position },
+			func() { heard = c.Made - 1 }, func() { denied = 1 },
 			func() { p.Untold = true }, func() { p.Unsubscribed = c.Filter != "" }, func() { p.Optional = true }, func() { p.Accepted = head },
 			func() { p.Unhanded = wire.Unhanded{{After: head / 2, Through: head}} },
 		} {
