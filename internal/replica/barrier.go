@@ -29,32 +29,9 @@ func (n *Node) confirmBarriers() {
 		u := &t.unlogged[0]
 		u.from.endPeek(&u.batch)
 		clock := n.clock.ExpiryClock()
-		if count, alone := countBarriers(u.batch.Commands); alone {
-			n.passBarriers(u, count, clock)
-			continue
-		}
 		answer := func(b *broker.Broker, dst, commands []byte) []byte { return b.PeekAsPrimary(dst, commands, clock) }
 		_ = n.peek(u.from, &u.batch, u.division, answer) // it takes the room that it has just left
 	}
-}
-
-// countBarriers also reports whether the commands have nothing else.
-func countBarriers(commands []byte) (count int, alone bool) {
-	for cmd := new(wire.Command); len(commands) > 0; count++ {
-		if commands, _ = cmd.Next(commands); cmd.Kind != wire.KindBarrier { // Parse has checked them
-			return 0, false
-		}
-	}
-	return count, true
-}
-
-// passBarriers does not wait for the apply lane, since no write is acknowledged before the node has learnt that it is applied.
-func (n *Node) passBarriers(u *unlogged, count int, clock uint64) {
-	frame := wire.BeginAnswers(nil, u.batch.ID)
-	for range count {
-		frame = n.applied.horizon.PassBarrier(frame, clock)
-	}
-	n.answer(u.from, u.division.join(false, wire.End(frame, 0)))
 }
 
 // AskIfLeading is a barrier for an operator's question. Its result reports whether the node is known to have led since this call.

@@ -37,18 +37,3 @@ func TestABarrierPassesWhileNoDiskAnswers(t *testing.T) {
 		t.Errorf("the barrier was answered %v", got)
 	}
 }
-
-func TestABarrierDoesNotWaitForTheApplyLane(t *testing.T) {
-	c := newCluster(t, nil)
-	l := c.connect(c.primary())
-	expect(t, "a write", l.write("a", 1, 10), wire.Applied)
-	acknowledged := l.node.applied.commit
-	c.applyStalled = true
-	expect(t, "a write", l.write("b", 1, 10), 0)
-	id := l.sendCommands(wire.Batch{Control: true}, wire.Command{Kind: wire.KindBarrier})
-	c.pass(2 * TickInterval)
-	var a wire.Answer
-	if l.answers[id] == nil || a.Decode(l.answers[id].Body()) != nil || a.Result != wire.OK || a.Commit < acknowledged {
-		t.Errorf("after commit %d the barrier was answered %+v", acknowledged, a)
-	}
-}

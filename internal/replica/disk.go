@@ -219,9 +219,6 @@ func (c *Config) reach() int64 { return budget.Reserve(c.DiskBudget) / 8 }
 // appraise asks the broker what each command of a batch is worth, and then logs those that are worth their room.
 // A batch that finds the disk far from full is taken as writes would be, but for the commands that need no log.
 func (n *Node) appraise(from *Edge, b *wire.Batch) error {
-	if _, alone := countBarriers(b.Commands); alone && b.Control {
-		return n.divide(from, b, func(int, *wire.Command) bool { return false })
-	}
 	t, kept, reach := n.term, *b, n.config.reach()
 	if err := from.addPeek(b); err != nil {
 		return err

@@ -14,16 +14,15 @@ import (
 
 // A cluster is three nodes whose messages and jobs all run in one queue.
 type cluster struct {
-	t            testing.TB
-	now          time.Duration
-	random       *rand.Rand
-	nodes        []*Node
-	disks        []*testDisk
-	queue        []func()
-	cut          bool  // replicas cannot hear each other
-	dead         *Node // no replica hears this one
-	stalled      bool  // no write to a log ever ends
-	applyStalled bool  // nor any job of an apply lane
+	t       testing.TB
+	now     time.Duration
+	random  *rand.Rand
+	nodes   []*Node
+	disks   []*testDisk
+	queue   []func()
+	cut     bool  // replicas cannot hear each other
+	dead    *Node // no replica hears this one
+	stalled bool  // no write to a log ever ends
 }
 
 type testDisk struct {
@@ -55,7 +54,7 @@ func (h testHost) Spawn(work, done func()) { h.queue = append(h.queue, work, don
 
 func (h testHost) Run(lane vsr.Lane, work, done func()) {
 	switch d := h.disks[h.index]; {
-	case lane == vsr.LaneLog && h.stalled, lane == vsr.LaneApply && h.applyStalled:
+	case lane == vsr.LaneLog && h.stalled:
 	case lane == vsr.LaneLog && d.slow:
 		d.waiting = append(d.waiting, work, done)
 	default:

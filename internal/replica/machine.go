@@ -29,7 +29,6 @@ type applied struct {
 	broker.Admission
 	op                vsr.Op
 	commit            wire.Commit
-	horizon           broker.Horizon
 	floor             wire.Commit
 	timing            broker.Timing
 	dates             loggedDates
@@ -80,7 +79,7 @@ func (m *machine) report() applied {
 	a.lineage, a.naming, a.inherited = m.broker.Lineage(), m.broker.Naming(), m.broker.InheritedLimits()
 	a.gauges, a.dueWills, a.archive = m.broker.Gauges(), m.broker.HasDueWills(), m.broker.Archiving()
 	a.splits, a.deleting = m.broker.Splits(), a.deleting || m.broker.Pruning() || m.broker.Reviewing() || m.broker.SweepingMQTT()
-	a.checkpointBytes, a.horizon = m.forecast.sizeOf(m.broker), m.broker.Horizon()
+	a.checkpointBytes = m.forecast.sizeOf(m.broker)
 	a.lineups, m.answered = m.broker.Lineups(), nil
 	return a
 }

@@ -45,26 +45,10 @@ func (b *Broker) Peek(dst, commands []byte) []byte { return b.peek(dst, commands
 // PeekAsPrimary also lets barriers pass, and says where positions are. It is for a primary that has led since the commands were sent,
 // and has read the expiry clock since they came.
 func (b *Broker) PeekAsPrimary(dst, commands []byte, expiryClock uint64) []byte {
-	return b.peek(dst, commands, true, expiryClock)
-}
-
-// A Horizon is all that a barrier's answer says of the state. Any goroutine may use it.
-type Horizon struct {
-	format              wire.Format
-	commit, lastDiscard wire.Commit
-}
-
-// Horizon returns that of the last entry.
-func (b *Broker) Horizon() Horizon {
-	return Horizon{b.entry.Format, b.entry.Commit, b.topicLog.LastDiscard()}
-}
-
-// PassBarrier appends what PeekAsPrimary would for one barrier.
-func (h Horizon) PassBarrier(dst []byte, expiryClock uint64) []byte {
-	if !h.format.Has(rule.RecordExpiry) {
+	if !b.entry.Format.Has(rule.RecordExpiry) {
 		expiryClock = 0 // an edge of an earlier version could not read it
 	}
-	return answer.Barrier(dst, h.commit, h.lastDiscard, expiryClock)
+	return b.peek(dst, commands, true, expiryClock)
 }
 
 func (b *Broker) peek(dst, commands []byte, leads bool, expiryClock uint64) []byte {
@@ -94,7 +78,7 @@ func (b *Broker) peek(dst, commands []byte, leads bool, expiryClock uint64) []by
 		case kind == wire.KindMQTTPositions:
 			b.topicLog.ListMQTTPositions(&dst)
 		case kind == wire.KindBarrier && leads:
-			dst = b.Horizon().PassBarrier(dst, expiryClock)
+			dst = answer.Barrier(dst, b.entry.Commit, b.topicLog.LastDiscard(), expiryClock)
 		case kind == wire.KindBarrier:
 			dst = answer.Later(dst, key, &wire.Submit{}, b.entry.Commit)
 		case kind == wire.KindPosition && b.topicLog.DecodePosition(&p) == nil:

@@ -58,12 +58,7 @@ func (st *State) discard(prefix string) error {
 }
 
 // LastDiscard returns a number at or above that of every command that has discarded or given up records.
-func (st *State) LastDiscard() wire.Commit {
-	if st.release.ledger == nil {
-		return 0
-	}
-	return st.release.ledger.lastDiscard
-}
+func (st *State) LastDiscard() wire.Commit { return st.release.ledger.lastDiscard }
 
 // noteDiscard returns the moment of a discard whose command has a commit number.
 func (l *ledger) noteDiscard(at wire.Commit) wire.Commit {
