@@ -52,6 +52,11 @@ The 10 s before the primary is killed have the same tail. By arithmetic, wrong g
 | Let the late write join its ended session | The client has been told of the end, and sends the write again, so it would run twice. |
 | Require two pauses to be nearly equal | About a fifth of the wrong guesses would remain (est.), and so would the slowest write. Pauses are counted in commit numbers, so periodic meters would fail that test just when a peak changes the rate. |
 
+**The slowest writes had a second cause.** A wrong guess explains two round trips, which are 240 ms, and those writes took three. A trace of the simulated gateways showed why.
+The two datagrams leave within milliseconds, so the `stale` for the second can overtake the `registered` for the first. The client then knew its session only from a receipt, dropped its standing, and registered without writes.
+That receipt proves as much as the overtaken answer, if the registration is under 4 s old, so the Go client now takes it so. The Python client has one ordered connection, on which no answer overtakes another.
+At scale 0.15, without the kill, the simulator had 31 writes over 200 ms and a slowest of 311. It now has 10, and 220. `TestAWriteThatFollowsARareOneNeverTakesAThirdRoundTrip` shows it. The second trip remains.
+
 ## Forgetting without an order
 
 | option | outcome |

@@ -58,7 +58,11 @@ func (c *Core) ended(now time.Duration, m *wire.Answer) {
 		c.standing = standing{commit: wire.Commit(a.Session), life: unusedStandingLife}
 	case a.Session == 0:
 		c.standing = standing{} // the registration was outdated, perhaps by another program's
-	case c.standing.commit < wire.Commit(a.Session):
+	case c.standing.commit >= wire.Commit(a.Session):
+	case yielded && r.Through > 0 && c.visit.alibi.isYoungerThan(now, standingLife):
+		// This answer has overtaken the session's own, and proves as much: its receipt has held other programs off since it ran.
+		c.standing = standing{commit: wire.Commit(a.Session), until: c.visit.alibi.began + standingLife}
+	default:
 		c.standing = standing{} // it is from before this session, and perhaps before more than the receipts remember
 	}
 	c.finishAnswered()

@@ -58,3 +58,31 @@ func TestAWriteThatFollowsARareOneTakesOneRoundTrip(t *testing.T) {
 	}
 	knownbug.Expect(t, follower(newWorld(t, 1, slots(1))))
 }
+
+// The later write's answer overtakes the first one's, so the client learns of the session only from its receipt.
+func TestAWriteThatFollowsARareOneNeverTakesAThirdRoundTrip(t *testing.T) {
+	w := newWorld(t, 1, slots(1))
+	d := w.connected("gw")
+	for _, name := range numbered("other", 4) {
+		d.timed(name)
+		w.run(time.Minute)
+		w.oneOff(name, "of "+name)
+		w.run(time.Minute)
+	}
+	w.connected("idle").timed("takes the slot")
+	d.core.forecast.stay = time.Second
+	overtaken := 0
+	d.tamper = func(m *wire.Answer) {
+		if m.Ended {
+			m.Nonce[0]++
+			overtaken++
+		}
+	}
+	d.write("rare")
+	w.run(ms)
+	d.write("next")
+	w.run(d.rttMax * 5 / 2)
+	if last := d.outcomes[len(d.outcomes)-1]; overtaken == 0 || last.Ref != "next" || last.Outcome.Status != Acknowledged {
+		t.Errorf("%d answers were overtaken, and the last outcome was %+v", overtaken, last)
+	}
+}
