@@ -13,6 +13,7 @@ import (
 type busyHost struct {
 	events             string
 	fitful, onlyKernel bool
+	watch              func(*world) // if set, it is called every 10 ms from 7 s on
 }
 
 const (
@@ -38,7 +39,12 @@ func (h busyHost) run(t *testing.T, seconds int) *Report {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r, err := Run(s, Options{Scale: 0.02, prepare: func(w *world) { w.fitful, w.onlyKernel = h.fitful, h.onlyKernel }})
+	r, err := Run(s, Options{Scale: 0.02, prepare: func(w *world) {
+		w.fitful, w.onlyKernel = h.fitful, h.onlyKernel
+		for when := at(7); h.watch != nil && when < at(s.Duration); when += 10 * ms {
+			w.at(when, func() { h.watch(w) })
+		}
+	}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -93,5 +99,23 @@ func TestALaggardRelievesASlowDiskAtTheSpeedOfTheOthers(t *testing.T) {
 	r.expectKeptUp(t, 9)
 	if len(r.Takeovers) > 2 {
 		t.Errorf("the primary changed at %.1f s", r.Takeovers)
+	}
+}
+
+// It is behind with applying, and so counts for no margin. But every commit waits for its syncs.
+func TestTheCheckpointOfAStragglerYields(t *testing.T) {
+	var behind, yielding int
+	busyHost{events: twoDead + withheld(3, "backup1", 0.2, 2*ms), fitful: true, watch: func(w *world) {
+		for i, r := range w.replicas {
+			if r.share != 0 && r.node.Status().Health.Verdicts[i].Degraded {
+				behind++
+				if r.node.CheckpointShouldYield() {
+					yielding++
+				}
+			}
+		}
+	}}.run(t, 10)
+	if yielding <= behind/2 {
+		t.Errorf("it was seen behind %d times, and would have yielded at %d of them", behind, yielding)
 	}
 }

@@ -121,18 +121,20 @@ func (m *Monitor) nearestLaggard() int {
 // isAwaited reports whether writes queue, and this is the laggard that could first join the quorum.
 func (m *Monitor) isAwaited() bool { return m.writesQueue() && m.nearestLaggard() == m.self }
 
-// needed reports whether commits wait for a replica: it is the primary, or one of the first
-// backups that make a quorum with it.
+// needed reports whether commits wait for a replica: it is the primary, one of the first
+// backups that make a quorum with it, or the straggler.
 func (m *Monitor) needed(i int) bool {
 	before, _ := m.soundAround(i)
-	return m.outlook.Primary >= 0 && (m.turn(i) == 0 || m.replicas[i].inStep() && before < m.quorum()-1)
+	return m.outlook.Primary >= 0 && (m.turn(i) == 0 || i == m.ofPrimary.straggler || m.replicas[i].inStep() && before < m.quorum()-1)
 }
 
 // DiskHoldsUpWrites reports whether writes are waiting while this replica is in step, and has time to spare for applying them.
 // If it has none, a checkpoint had better end soon, since applying is slower meanwhile.
+// A backup that straggles holds them up however far behind its applying is.
 func (m *Monitor) DiskHoldsUpWrites() bool {
 	const noTimeToSpare = 0.7
-	return m.ofPrimary.wait > backgroundWait && m.InStep(m.self) && m.busy < noTimeToSpare && m.margin() >= 0
+	straggles := m.ofPrimary.straggler == m.self && !m.leading()
+	return m.ofPrimary.wait > backgroundWait && (straggles || m.InStep(m.self) && m.busy < noTimeToSpare && m.margin() >= 0)
 }
 
 // Affords implements [vsr.Health]. A replica's owner asks it too, of reads from its own disk.

@@ -35,6 +35,8 @@ var siteUnitBugs = map[bug][]string{
 		"lab/speedsim", "TestAStarvedPrimaryGivesWay"),
 	{"hosts: a laggard yields to a queue for a straggler", "internal/replica/health/background.go", "if m.relieves(source) {", "if false {"}: unitTest(
 		"lab/speedsim", "TestALaggardRelieves"),
+	{"hosts: a straggler's checkpoint does not yield", "internal/replica/health/background.go", "(straggles || ", "(straggles && false || "}: unitTest(
+		"lab/speedsim", "TestTheCheckpointOfAStraggler"),
 	{"hosts: a full link is forgotten at once", healthTrial, "return lately || ", "return lately && false || "}: unitTest(
 		"lab/speedsim", "TestAPreferredReplicaWhoseLink"),
 }
