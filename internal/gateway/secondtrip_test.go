@@ -82,7 +82,7 @@ func TestAWriteThatFollowsARareOneNeverTakesAThirdRoundTrip(t *testing.T) {
 	w.run(ms)
 	d.write("next")
 	w.run(d.rttMax * 5 / 2)
-	if last := d.outcomes[len(d.outcomes)-1]; overtaken == 0 || last.Ref != "next" || last.Outcome.Status != Acknowledged {
+	if last := d.outcomes[len(d.outcomes)-1]; overtaken == 0 || last.Ref != "next" || last.Status != Acknowledged {
 		t.Errorf("%d answers were overtaken, and the last outcome was %+v", overtaken, last)
 	}
 }
