@@ -26,6 +26,7 @@ The simulator of speed got a second way to slow a machine: each core runs in a p
 | No trial began while a backup lagged in applying, or while the primary's own late syncs read as a shortage of disk. | Neither counts while writes wait for the primary's processor, or a backup has a third of its pauses. |
 | Trials began where one member was the limit, and handed the part back to it. | The primary names that *straggler*, and tries nobody for it. |
 | The replica that could have replaced the straggler fetched only a quarter faster than the slowed log. | It fetches from the other backups without a limit. |
+| Replicas that returned fetched from the straggler too. On thirty machines that kept its read lane up to 40% busy. | They ask it last. |
 | A backup that lagged in applying counted as not needed, so its checkpoint did not yield. | A straggler's does, and so do its readers and its check of the log. |
 | Late beats look like a full link. So a preferred replica gave way, and got its place back every 11 s. | A full link is remembered for 30 s, and the 10 s begin anew whenever its beats are late. |
 
@@ -58,6 +59,38 @@ These are single runs at scale 0.02, and the last column has all the cures. Rows
 | the same, but its disk is capped | 12,993; five | **4,122**; one |
 | two are dead, and a backup and then the primary run for 4 ms of 20 | 10,385; none | 551; after 0.9 s |
 | a preferred replica's link suffices only for a backup, for 38 s | seven | one |
+
+## On real processes
+
+`4cb9b6e4` and `69912cc5` took turns on an idle machine of 32 cores, with logs in memory. The second has other changes too. Every audit passed.
+In `drill bench/scenarios/withheld.toml`, 100,000 writes/s go to three replicas of five. From 12 s a backup runs for 20 ms of 100, and from 22 s the primary for 4 ms of 20.
+
+| ms | before | after |
+|---|---|---|
+| p99 until 22 s | 283, 754, 778 | 360, 240, 240 |
+| p99 of the next 10 s | 7,274, 7,537, 7,799 | 256, 307, 254 |
+| the slowest write | 15,086, 14,933, 15,571 | 455, 497, 435 |
+| priority commands' p99 | 332, 348, 410 | 401, 377, 356 |
+| the primary gave way after, s | never | **5.8, 3.7, 4.2** |
+
+That handover misses the aim of 2 s. Pauses of 16 ms are at the edge of what counts, and the writes no longer queued.
+
+## Have the tails grown since 0.6.0?
+
+`9cc0fc74` and `4cb9b6e4` took turns on such a machine. `ten-million` ran at a tenth for 55 s, with its peak at 25 s and the site lost at 35. `everyday` ran for 29 s, with a start of 10 s and the kill at 21.
+The shorter start overloaded both versions, and the p99.9 still has some of it. The first run of 0.6.0 was starved, and its `everyday` is in brackets.
+
+| | 0.6.0 | `4cb9b6e4` |
+|---|---|---|
+| `ten-million`: worst p99, ms | 385, 385, 385 | 385, 385, 385 |
+| its longest gap; commands' worst p99 | 154, 158, 148; 124, 115, 114 | 152, 158, 160; 117, 129, 113 |
+| its edges'; replicas' µs a write | 71, 70, 68; 95, 90, 88 | 62, 57, 60; 72, 66, 68 |
+| `everyday`: p99.9; the slowest, ms | (2,982), 213, 213; (3,812), 256, 255 | 217, 217, 219; **335, 343, 335** |
+| its edges'; replicas' µs | (157), 140, 138; (67), 54, 55 | 124, 122, 123; 47, 44, 46 |
+| an idle primary; backup; edge, % of a core | 7.5, 5.8, 6.5; 5.9, 4.8, 5.3; 4.3, 3.1, 3.5 | 2.8, 3.3, 2.3; 2.9, 1.9, 1.9; 1.3, 1.1, 1.1 |
+
+So the one run with 737 ms was chance. The slowest write had [a cause](one-off-writes.md#what-wrong-guesses-cost), and is mended: at scale 0.6 it took 302, 303 and 313 ms at `4cb9b6e4`, and 245, 249 and 249 at `69912cc5`.
+Beside 0.7.0 on a busy machine, idle replicas took the same time. An idle edge woke 195 times a second in place of 168, which was not traced.
 
 ## What it costs
 

@@ -2,6 +2,7 @@ package speedsim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -117,5 +118,28 @@ func TestTheCheckpointOfAStragglerYields(t *testing.T) {
 	}}.run(t, 10)
 	if yielding <= behind/2 {
 		t.Errorf("it was seen behind %d times, and would have yielded at %d of them", behind, yielding)
+	}
+}
+
+func TestReplicasThatReturnFetchLittleFromAStraggler(t *testing.T) {
+	t.Parallel()
+	for _, target := range []string{"backup1", "backup2"} {
+		t.Run(target, func(t *testing.T) {
+			straggler := -1
+			away := "[[event]]\nat = 2\naction = \"kill\"\ntarget = [\"backup1\", \"backup2\"]\nlength = 6\n"
+			r := busyHost{events: away + withheld(3, target, 0.3, 4*ms), fitful: true, onlyKernel: true, watch: func(w *world) {
+				straggler = slices.IndexFunc(w.replicas, func(r *replicaHost) bool { return r.share != 0 })
+			}}.run(t, 10)
+			var relayed, sent, byAll float64
+			for _, s := range r.Seconds[8:10] {
+				relayed, sent = relayed+r.Seconds[7].Sent[straggler], sent+s.Sent[straggler]
+				for _, bytes := range s.Sent {
+					byAll += bytes
+				}
+			}
+			if share := (sent - relayed) / byAll; share > 0.08 {
+				t.Errorf("what it served was %.0f%% of all that replicas sent", 100*share)
+			}
+		})
 	}
 }

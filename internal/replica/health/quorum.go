@@ -16,7 +16,7 @@ const (
 	longestPeriod, usualPause = 10 * time.Millisecond, 10 * time.Millisecond
 	// A replica hesitates more than another from noticeablePause on, if its pauses are hesitantFactor times as long.
 	noticeablePause, hesitantFactor = 6 * time.Millisecond, 3
-	// A member of the quorum straggles when it takes straggleFactor times as long over an entry as any other, and noticeableQueue more.
+	// A member of the quorum straggles when it takes straggleFactor times as long over an entry as any other, and its round trip and noticeableQueue more.
 	straggleFactor = 2
 )
 
@@ -58,7 +58,8 @@ func (m *Monitor) watchQuorum() (hesitation time.Duration, straggler int) {
 	straggler = order[len(order)-1]
 	// A backup's delay includes the primary's link, so only another backup's is a measure for it.
 	alone := straggler != m.self && len(order) == 2 && order[0] == m.self
-	if alone || m.replicas[straggler].delay < straggleFactor*m.replicas[order[len(order)-2]].delay+average(noticeableQueue) {
+	last, next := &m.replicas[straggler], &m.replicas[order[len(order)-2]]
+	if alone || last.delay < straggleFactor*next.delay+average(last.path.least+noticeableQueue) {
 		straggler = -1
 	}
 	return own + hesitation, straggler

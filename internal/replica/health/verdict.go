@@ -207,6 +207,8 @@ func (m *Monitor) Load(i int) balance.Load {
 		return balance.Primary
 	case !p.sound() || i == m.self && m.outlook.Mending:
 		return balance.Lagging
+	case i != m.self && i == m.ofPrimary.straggler: // that changes too often for the edges to follow it
+		return balance.Lagging
 	}
 	_, after := m.soundAround(i)
 	return balance.Backup(after, p.readers)

@@ -37,6 +37,8 @@ var siteUnitBugs = map[bug][]string{
 		"lab/speedsim", "TestALaggardRelieves"),
 	{"hosts: a straggler's checkpoint does not yield", "internal/replica/health/background.go", "(straggles || ", "(straggles && false || "}: unitTest(
 		"lab/speedsim", "TestTheCheckpointOfAStraggler"),
+	{"hosts: a straggler is as good a source as any", "internal/replica/health/verdict.go", "i != m.self && i == m.ofPrimary.straggler", "false"}: unitTest(
+		"lab/speedsim", "TestReplicasThatReturnFetchLittle"),
 	{"hosts: a full link is forgotten at once", healthTrial, "return lately || ", "return lately && false || "}: unitTest(
 		"lab/speedsim", "TestAPreferredReplicaWhoseLink"),
 }
