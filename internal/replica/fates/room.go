@@ -125,7 +125,8 @@ func (t *Table) dropPart(c *command) int64 {
 	}
 	first, _ := slices.BinarySearch(c.firsts, p.first)
 	at := slices.Index(t.parts, p)
-	c.parts, c.firsts, t.parts, t.starts = without(c.parts, 0), without(c.firsts, first), without(t.parts, at), without(t.starts, at)
+	c.parts, c.firsts, t.parts = without(c.parts, 0), without(c.firsts, first), without(t.parts, at)
+	t.finder.remove(p, at)
 	size := sizeOf(p.names, len(p.stages))
 	c.dropped, c.bytes, t.bytes = c.dropped+1, c.bytes-size, t.bytes-size
 	return size

@@ -10,7 +10,6 @@ package fates
 
 import (
 	"math"
-	"math/bits"
 	"slices"
 
 	"corvale.example/harrowgate/internal/proto/rule"
@@ -23,9 +22,9 @@ type Table struct {
 	nowAt    wire.Commit // at which it was told that
 	soonest  uint64      // no further command expires before then
 	byID     map[string][]*command
-	commands []*command    // oldest first
-	parts    []*part       // by commit number
-	starts   []wire.Commit // of those parts, for a search that stays within a few cache lines
+	commands []*command // oldest first
+	parts    []*part    // by commit number
+	finder   finder
 	hashed   hashed
 	bytes    int64 // the sum of the parts' sizes
 	awaited  awaited
@@ -258,7 +257,8 @@ func (t *Table) add(s summary) *command {
 
 func (t *Table) addPart(p *part) {
 	c, offset := p.command, 0
-	p.marks, t.starts = make([]uint32, 0, len(p.stages)/markStep+1), append(t.starts, p.commit)
+	p.marks = make([]uint32, 0, len(p.stages)/markStep+1)
+	t.finder.add(p)
 	for i, name := range p.names.All() {
 		if i%markStep == 0 {
 			p.marks = append(p.marks, uint32(offset))
@@ -368,23 +368,6 @@ func (c *command) page(fates wire.Fates, from int, now uint64) (page []byte, nex
 		}
 	}
 	return page, 0
-}
-
-// find returns the recipient whose record has a commit number, or nil.
-func (t *Table) find(commit wire.Commit) (*part, int) {
-	if len(t.parts) == 0 {
-		return nil, 0
-	}
-	// Permits come in no order, so a search that branched would guess wrongly at every other step.
-	at := 0
-	for n := len(t.starts); n > 1; n -= n / 2 {
-		_, below := bits.Sub64(uint64(commit), uint64(t.starts[at+n/2]), 0)
-		at += n / 2 & int(below-1)
-	}
-	if p := t.parts[at]; commit-p.commit < wire.Commit(len(p.stages)) {
-		return p, int(commit - p.commit)
-	}
-	return nil, 0
 }
 
 func (t *Table) setStage(p *part, i int, s stage) {
