@@ -163,11 +163,12 @@ A gateway that has not been woken costs nothing, and one that has been woken and
 | part | rule |
 |---|---|
 | Turns | Each fleet command, and each credential's other writes, is a flow. Flows take turns, and a new one goes first. Beyond 16,384 they share one. |
-| The rate | It starts at 8,000 a second, and never falls below 2,000. It grows by up to 12%, or 2,500, in each 50 ms while barriers and permits are about as quick as usual. |
-| Braking | Trips that take 25 ms longer, and half as long again, brake the rate at once, and cut it if that lasts. So does a full interface. Trips that vary by themselves get up to a usual trip more. |
-| The queue's length | It is counted in time. A wake-up that another edge has made needless takes none, so a slow edge holds up no sender. |
-| Parts of fleet commands | They pass at about that rate: faster while the queue is short, down to a quarter as it nears 0.5 s, and not while their own flow waits 0.25 s. Short lists go first. |
+| Broadcasts | Once 64 of a flow wait, an edge wakes first the gateways for which it has rank 0. [The others wait in a reserve](waking-once.md#the-design). |
+| The rate | It starts at 5,000 a second, and never falls below 1,250. It grows by up to 7%, or 2,500, in each 50 ms while barriers and permits are about as quick as usual. |
+| Braking | A trip is late if it takes 15 ms longer, and half as long again, and the time of 70 wake-ups more. That brakes the rate at once, and two in a row cut it. So does a full interface. Trips that vary by themselves get up to a usual trip more. |
+| The queue's length | It is counted in time. A wake-up that another edge has made needless takes none, and an edge that the others [outrun](waking-once.md) counts no queue. |
+| Parts of fleet commands | They pass at about that rate: faster while the queue is short, down to a quarter as it nears 1.5 s, and not while their own flow waits 0.75 s. Short lists go first. |
 | Parts that wait | One that has waited 1 s, or exceeds 8 MiB of them, gets `retry_later`. |
-| Separate writes | While the queue is over 1 s, a credential that has wake-ups in it gets `retry_later`. |
+| Separate writes | While the queue is over 1.5 s, a credential that has wake-ups in it gets `retry_later`. |
 
 A sender is put off by the queue of its own edge. `harrowgate_edge_wake_ups_waiting` and `harrowgate_edge_wake_rate` show both.
