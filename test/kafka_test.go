@@ -464,13 +464,20 @@ func TestKafkaRecordsStayInTheirPartitionThroughASplit(t *testing.T) {
 	uncommitted := p.read(0, p.committed("billing", 0))
 	c.resize("split 0")
 	p.awaitTopic(0, 2)
-	p.expect("the new partition's records", p.read(1, p.committed("billing", 1)).values, "[]")
+	empty := p.read(1, p.committed("billing", 1))
+	p.expect("the new partition's records", empty.values, "[]")
 	p.expect("whether its position holds the earlier ones", int64(c.positionsIn(1, "billing@meters")[0].Position) < uncommitted.offsets[0], true)
 	write("after")
 	for partition, want := range []string{"[before0 before1 after0]", "[after1]"} {
 		read := p.read(int32(partition), p.committed("billing", int32(partition)))
 		p.expect("the group's records", read.values, want)
 		p.expect("their commit", p.commit("billing", int32(partition), read.next), 0)
+		p.eventually("the new group's position has passed the split, which needs no commit there", func() error {
+			if at := c.positionsIn(1, "billing@meters")[0].Position; int64(at) < empty.next-1 {
+				return fmt.Errorf("it is at %d, and its empty fetches went through %d", at, empty.next-1)
+			}
+			return nil
+		})
 		p.expect("the records from the earliest offset", p.read(int32(partition), p.offsetAt(int32(partition), kafkaEarliest)).values, want)
 	}
 	c.awaitKafkaLag(false)

@@ -2,7 +2,9 @@ package kafkadoor
 
 import (
 	"context"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"corvale.example/harrowgate/internal/edge"
@@ -27,13 +29,21 @@ type relay struct {
 	door  *Door
 	child int
 	// searched has the shares of each position that this round has met, and earlier those of the last round.
-	searched, earlier map[wire.KafkaHeir][]progress
+	searched, earlier map[stretch][]progress
 }
 
-// A progress says that a parent's partition has no record between a position and a later place.
+// A stretch is a position's part of the child's log that one of its ancestors wrote.
+type stretch struct {
+	wire.KafkaHeir
+	group int
+}
+
+// A progress says that a parent's partition has no record between the consumer group's position and a later place.
 type progress struct {
 	position, clear wire.Place
 	blocked         time.Time // when a record was last found to follow
+	// overtaken says that another kind of reader has gone on in the parent. What that has released may be unread, so no search tells more.
+	overtaken bool
 }
 
 // relayProgress gives each child its own goroutine, so that a group which is down delays no other.
@@ -51,7 +61,7 @@ func (d *Door) relayProgress(ctx context.Context) {
 
 func (r *relay) run(ctx context.Context) {
 	for rest := time.Duration(0); pause(ctx, relayEvery+rest); {
-		r.searched, r.earlier, rest = map[wire.KafkaHeir][]progress{}, r.searched, 0
+		r.searched, r.earlier, rest = map[stretch][]progress{}, r.searched, 0
 		if began := time.Now(); len(r.door.latest.Load().topics) > 0 && r.round(ctx) {
 			rest = min(relayRest*time.Since(began), longestRest)
 		}
@@ -74,39 +84,35 @@ func (r *relay) round(ctx context.Context) (answered bool) {
 	}
 }
 
-// serve reports false if the parent does not answer.
+// serve asks the child's ancestors, the first one first, since each has the partitions of its own stretch of the child's log.
+// It reports false if one does not answer.
 func (r *relay) serve(ctx context.Context, heir wire.KafkaHeir, shares []wire.KafkaPlace) bool {
-	c, split := &conn{door: r.door, ofDoor: true, identity: edge.Identity{Name: heir.Owner}}, r.door.groups.Now().Map.SplitOf(r.child)
+	c, layout := &conn{door: r.door, ofDoor: true, identity: edge.Identity{Name: heir.Owner}}, r.door.groups.Now().Map
 	defer c.splicing.Wait()
-	m := &wire.KafkaRequest{Op: wire.KafkaPositions, Shares: uint16(len(shares)), Name: heir.Name, Prefix: heir.Prefix}
-	parent := c.try(ctx, split.Parent, m)
-	if parent.Result == wire.RetryLater {
-		return false
+	var splits []*wire.GroupSplit
+	for s := layout.SplitOf(r.child); s != nil; s = layout.SplitOf(s.Parent) {
+		splits = append(splits, s)
 	}
 	heir.Next = 0
-	known, all := r.earlier[heir], []uint16{}
-	if known == nil {
-		known = make([]progress, len(shares))
-	}
-	for share := range m.Shares {
-		all = append(all, share)
-	}
-	searchCtx, cancel := context.WithTimeout(ctx, patience-time.Second)
-	defer cancel()
-	each(all, func(share uint16) {
-		p := partition{source{wire.KafkaTopic{Prefix: heir.Prefix, Shares: m.Shares}, split.Parent}, share}
-		switch parent.Result {
-		case wire.OK:
-			known[share].update(searchCtx, c, p, parent.Items[share].Place, split.At)
-		case wire.NotFound: // it will be made at the oldest record
-			known[share].update(searchCtx, c, p, wire.Place{}, split.At)
-		default: // the name is another reader's there
-			known[share] = progress{clear: wire.Place{After: split.At}, position: wire.Place{After: split.At}}
+	passed, waits := make([]progress, len(shares)), make([]bool, len(shares))
+	for _, split := range slices.Backward(splits) {
+		known := r.ask(ctx, c, stretch{heir, split.Parent}, uint16(len(shares)), split.At)
+		if known == nil {
+			return false
 		}
-	})
-	r.searched[heir], m.Op, m.Serial = known, wire.KafkaPassed, uint64(heir.Made)
+		for share, g := range known {
+			if !waits[share] {
+				passed[share], waits[share] = g, g.clear.After < split.At
+			}
+		}
+	}
+	m := &wire.KafkaRequest{Op: wire.KafkaPassed, Shares: uint16(len(shares)), Name: heir.Name, Prefix: heir.Prefix, Serial: uint64(heir.Made)}
 	for share, here := range shares {
-		if through := known[share].clear.After; through != 0 && through != here.After && (here.After < here.Bound || through < min(here.After, split.At)) {
+		through := passed[share].clear.After
+		if passed[share].overtaken && through < here.After {
+			continue // the other reader may have read that here
+		}
+		if through != 0 && through != here.After && (here.After < here.Bound || through < min(here.After, splits[0].At)) {
 			m.Items = append(m.Items, wire.KafkaItem{Share: uint16(share), Through: through})
 		}
 	}
@@ -116,16 +122,63 @@ func (r *relay) serve(ctx context.Context, heir wire.KafkaHeir, shares []wire.Ka
 	return true
 }
 
-// update follows a position up to a split. One that has no record before that need never move, so the door looks for its next.
-func (g *progress) update(ctx context.Context, c *conn, p partition, position wire.Place, split wire.Commit) {
-	if g.position != position {
-		*g = progress{position: position, clear: position}
+// ask returns how far each share has come in a stretch that ends at a split, or nil if its group does not answer.
+func (r *relay) ask(ctx context.Context, c *conn, s stretch, shares uint16, split wire.Commit) []progress {
+	m := &wire.KafkaRequest{Op: wire.KafkaPositions, Shares: shares, Name: s.Name, Prefix: s.Prefix}
+	parent := c.try(ctx, s.group, m)
+	if parent.Result == wire.RetryLater {
+		return nil
 	}
-	if made := c.door.groups.Now().Map.SplitOf(p.group); made != nil && position.After != 0 && position.After < made.At {
-		return // it waits for its own parent
+	known, all := r.earlier[s], []uint16{}
+	if known == nil {
+		known = make([]progress, shares)
 	}
-	if g.clear.After >= split || time.Since(g.blocked) < searchAgainAfter {
-		return
+	for share := range shares {
+		all = append(all, share)
+	}
+	searchCtx, cancel := context.WithTimeout(ctx, patience-time.Second)
+	defer cancel()
+	var lost atomic.Bool
+	each(all, func(share uint16) {
+		var stands wire.KafkaPlace
+		switch parent.Result {
+		case wire.OK:
+			stands = parent.Items[share]
+		case wire.NotFound: // it will be made at the oldest record
+		default: // the name is another reader's there
+			stands.After = split
+		}
+		if known[share].update(searchCtx, c, partition{source{wire.KafkaTopic{Prefix: s.Prefix, Shares: shares}, s.group}, share}, stands, split) {
+			lost.Store(true)
+		}
+	})
+	if lost.Load() { // perhaps because another kind of reader has only just released those records
+		again := c.try(ctx, s.group, m)
+		if again.Result != parent.Result {
+			return nil
+		}
+		for share, stands := range again.Items {
+			if stands.Bound > stands.After {
+				known[share] = progress{}
+			}
+		}
+	}
+	r.searched[s] = known
+	return known
+}
+
+// update follows a share up to a split. One that has no record before that need never move, so the door looks for its next.
+// It reports whether that search has passed over records that are gone.
+func (g *progress) update(ctx context.Context, c *conn, p partition, stands wire.KafkaPlace, split wire.Commit) (lost bool) {
+	position := stands.Place
+	if made := c.door.groups.Now().Map.SplitOf(p.group); made != nil && position.After < made.At {
+		position = wire.Place{After: made.At}
+	}
+	if overtaken := stands.Bound > position.After; g.position != position || g.overtaken != overtaken {
+		*g = progress{position: position, clear: position, overtaken: overtaken}
+	}
+	if g.overtaken || g.clear.After >= split || time.Since(g.blocked) < searchAgainAfter {
+		return false
 	}
 	f, ok := c.search(ctx, p, g.clear, wire.Fetch{Onward: true, Until: split})
 	if g.clear = f.place; !ok {
@@ -133,4 +186,5 @@ func (g *progress) update(ctx context.Context, c *conn, p partition, position wi
 	} else if f.record {
 		g.blocked = time.Now()
 	}
+	return f.lost
 }

@@ -78,11 +78,15 @@ var claimRefusals = map[wire.Result]string{
 	wire.Refused:   "the credential or the cluster has as many positions as it may",
 }
 
+func (c *conn) refuseClaim(cl *claim, reason string) {
+	c.warn("refused a Kafka consumer group", "position", cl.request.Name, "reason", reason)
+	c.refused(cl.topic.Name, "the consumer group "+cl.key.Group+": "+reason)
+}
+
 // answered tells the coordinator the result of a claim. If that is a refusal, it refuses the claim's offsets and reports false.
 func (c *conn) answered(cl *claim, result wire.Result) bool {
 	if reason, final := claimRefusals[result]; final {
-		c.warn("refused a Kafka consumer group", "position", cl.request.Name, "reason", reason)
-		c.refused(cl.topic.Name, "the consumer group "+cl.key.Group+": "+reason)
+		c.refuseClaim(cl, reason)
 	}
 	c.door.mu.Lock()
 	defer c.door.mu.Unlock()
@@ -112,8 +116,7 @@ func (c *conn) committed(ctx context.Context, m *kmsg.OffsetFetchRequest) *kmsg.
 	}
 	r.ErrorCode = cmp.Or(c.claim(ctx, m.Group, wire.KafkaOffsets, offsets, c.visit, func(cl *claim) {
 		cl.request.Client = c.client
-		if a := c.call(ctx, cl.group, &cl.request); c.answered(cl, a.Result) {
-			c.door.noteEarlier(cl.key, groupPosition{cl.group, cl.request.Name}, uint64(a.Items[0].Bound))
+		if a := c.callClaim(ctx, cl); a != nil {
 			for _, o := range cl.offsets {
 				*o.value = kafka.Offset(a.Items[o.share].After)
 			}
@@ -200,8 +203,8 @@ func (c *conn) store(ctx context.Context, cl *claim) {
 		for _, o := range cl.offsets {
 			cl.request.Items = append(cl.request.Items, wire.KafkaItem{Share: o.share, Through: kafka.After(*o.value), Lost: oldest[o.share]})
 		}
-		a := c.call(ctx, cl.group, &cl.request)
-		if !c.answered(cl, a.Result) {
+		a := c.callClaim(ctx, cl)
+		if a == nil {
 			return
 		}
 		c.moveStragglers(ctx, cl.source, a.Items[len(cl.offsets):])
@@ -213,7 +216,7 @@ func (c *conn) store(ctx context.Context, cl *claim) {
 				*o.code = kafka.OffsetOutOfRange
 			}
 		}
-		cl.request.Take, cl.offsets = false, slices.DeleteFunc(cl.offsets, func(o offset) bool { return gaps[o.share].Result == 0 })
+		cl.offsets = slices.DeleteFunc(cl.offsets, func(o offset) bool { return gaps[o.share].Result == 0 })
 		each(cl.offsets, func(o offset) { *o.code = c.passGap(ctx, cl, o, gaps[o.share]) })
 	}
 }

@@ -108,30 +108,40 @@ func (h *kafkaHeirs) read(g *World) {
 	})
 }
 
-// relay does for a child what kafkadoor does, with the parent's oracle in place of a search.
+// relay does for a child what kafkadoor does, with its ancestors' oracles in place of searches.
 func (h *kafkaHeirs) relay(child *World) {
-	split := h.w.cluster.owners.SplitOf(child.index)
-	if split == nil {
+	var splits []*wire.GroupSplit
+	for s := h.w.cluster.owners.SplitOf(child.index); s != nil; s = h.w.cluster.owners.SplitOf(s.Parent) {
+		splits = append(splits, s)
+	}
+	if len(splits) == 0 {
 		return
 	}
-	parent := h.w.cluster.groups[split.Parent]
 	h.call(child, wire.KafkaRequest{Op: wire.KafkaNextHeir}, func(listed *wire.KafkaAnswer) {
-		if listed.Heir == nil {
-			return
+		if listed.Heir != nil {
+			h.askAncestors(child, splits, wire.KafkaRequest{Op: wire.KafkaPassed, Name: listed.Heir.Name, Serial: uint64(listed.Heir.Made)})
 		}
-		h.call(parent, wire.KafkaRequest{Op: wire.KafkaPositions, Name: listed.Heir.Name}, func(a *wire.KafkaAnswer) {
-			m := wire.KafkaRequest{Op: wire.KafkaPassed, Name: listed.Heir.Name, Serial: uint64(listed.Heir.Made)}
-			for share, position := range a.Items {
-				through := max(position.After, split.At)
-				if unread := parent.oracle.kafkaRecords(share, position.After, split.At); position.After < parent.origin() {
-					through = position.After
-				} else if len(unread) > 0 {
-					through = unread[0].commit - 1
-				}
-				m.Items = append(m.Items, wire.KafkaItem{Share: uint16(share), Through: through})
+	})
+}
+
+// askAncestors completes a request with what the parents of some splits say, the latest first, and sends it.
+func (h *kafkaHeirs) askAncestors(child *World, splits []*wire.GroupSplit, m wire.KafkaRequest) {
+	if len(splits) == 0 {
+		h.call(child, m, func(*wire.KafkaAnswer) {})
+		return
+	}
+	split, parent := splits[0], h.w.cluster.groups[splits[0].Parent]
+	h.call(parent, wire.KafkaRequest{Op: wire.KafkaPositions, Name: m.Name}, func(a *wire.KafkaAnswer) {
+		m.Items = slices.Clone(m.Items)
+		for share, position := range a.Items {
+			if share == len(m.Items) {
+				m.Items = append(m.Items, wire.KafkaItem{Share: uint16(share), Through: max(position.After, split.At)})
 			}
-			h.call(child, m, func(*wire.KafkaAnswer) {})
-		})
+			if unread := parent.oracle.kafkaRecords(share, max(position.After, parent.origin()), split.At); len(unread) > 0 {
+				m.Items[share].Through = unread[0].commit - 1
+			}
+		}
+		h.askAncestors(child, splits[1:], m)
 	})
 }
 

@@ -33,14 +33,18 @@ const (
 	// KafkaAssigned notes that the Client was assigned partitions as a member. Its group need have no position. It needs format 6.
 	KafkaAssigned
 
-	// With the last three, which need format 8, an edge makes a position in a split's child follow the one in its parent.
+	// With the others, which need format 8, an edge makes the positions in a split's child and in its parent agree.
 
 	// KafkaNextHeir returns the first such position from the Serial'th consumer group on. It is of no credential.
 	KafkaNextHeir
-	// KafkaPositions returns the place of every share's position.
+	// KafkaPositions returns for every share the place that Kafka has reached, and as Bound its position.
 	KafkaPositions
 	// KafkaPassed says that the parent's partition has no uncommitted record through each item's Through. Serial is the KafkaHeir's Made.
 	KafkaPassed
+	// KafkaTakeBack lets a consumer group go on where another kind of reader has overtaken it. The records of the gateways that splits
+	// moved have been read through each item's Through. Serial is how many groups the edge knows. It is Truncated, and changes
+	// nothing, if a position would have to go back to records that it can no longer hold.
+	KafkaTakeBack
 )
 
 func (op KafkaOp) isNamed() bool { return op < KafkaFetched || op >= KafkaPositions }
@@ -137,7 +141,7 @@ func (m *KafkaRequest) Decode(body []byte) error {
 	switch err := c.Finish("Kafka request"); {
 	case err != nil:
 		return err
-	case m.Op < KafkaOffsets || m.Op > KafkaPassed || m.Shares == 0 || m.Shares > MaxShares:
+	case m.Op < KafkaOffsets || m.Op > KafkaTakeBack || m.Shares == 0 || m.Shares > MaxShares:
 		return fmt.Errorf("%w: Kafka operation %d on %d shares", ErrMalformed, m.Op, m.Shares)
 	case (m.Name != "") != m.Op.isNamed() || len(m.Name) > MaxName || (m.Take || m.Op == KafkaCommit) && (m.Holder == 0 || m.Name == ""):
 		return fmt.Errorf("%w: Kafka operation %d has the wrong name or holder", ErrMalformed, m.Op)
@@ -152,7 +156,7 @@ type KafkaAnswer struct {
 	// Result is OK, or a refusal as in Positioned.
 	Result Result
 	// Items has one element for each of the request's, or for KafkaOffsets, KafkaPositions and an Heir one for each share.
-	// KafkaFetched, KafkaAssigned and KafkaPassed have none.
+	// KafkaFetched, KafkaAssigned, KafkaPassed and KafkaTakeBack have none.
 	Items []KafkaPlace
 	// Heir answers KafkaNextHeir. It is nil after the last.
 	Heir *KafkaHeir `format:"8"`
@@ -176,6 +180,7 @@ const kafkaHasHeir = 128
 // That is Gap if the share is still before a record that another share has committed, with the stretch up to that record.
 //
 // For KafkaOffsets, the first share's Bound stands for the group's readers before the request.
+// A share that needs KafkaTakeBack first is Conflict, there and in a commit.
 //
 // KafkaResume is OK if a consumer group vouches for the Place, and otherwise NotFound. Either way
 // Bound is the lowest number from which the client or one of the credential's groups can go on, or 0 if none is known.

@@ -320,8 +320,11 @@ func (r Appraiser) Kafka() Appraisal {
 			if item.Last != 0 {
 				best.Use = max(best.Use, r.Reader().Use)
 			}
+			if k.Op == wire.KafkaTakeBack { // the group cannot begin without this
+				best.Use = max(best.Use, r.Reader().Use)
+			}
 			switch {
-			case k.Op == wire.KafkaPassed:
+			case k.Op == wire.KafkaPassed || k.Op == wire.KafkaTakeBack:
 				to.Commit = k.positionAfter(g, item)
 			case k.Op == wire.KafkaFetched && is.Position == was.Position:
 				c.position, to.Commit = was.Reach(), is.Reach()

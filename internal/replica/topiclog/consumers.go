@@ -475,7 +475,7 @@ type ConsumerPage struct {
 // may call its result, once, to list a page: shared names in order, then gateways'.
 func (st *State) ConsumersIn(page ConsumerPage) func() []Consumer {
 	view, h, r, truncated := st.consumers.freeze(), *st.entry, st.retention, st.truncation()
-	skips, topics, own := st.lineage.Skips(), st.Topics(""), st.host.Ownership()
+	skips, topics, own, groups := st.lineage.Skips(), st.Topics(""), st.host.Ownership(), st.kafka.Clone()
 	return func() []Consumer {
 		defer view.Release()
 		found := view.sorted(page)
@@ -487,7 +487,7 @@ func (st *State) ConsumersIn(page ConsumerPage) func() []Consumer {
 				Truncated: truncated(c), Filter: c.filter, Retired: c.standing == retired, Untold: c.untold, Made: c.created,
 			}
 			if c.position < *newest.Get([]byte(c.prefix)) && (c.filter == "" || c.position < matching[c.filter]) {
-				v.Lag, v.LagBytes = unreadLog(own, c, h.LastRecord, skips.Between), r.unreadBytes(own, c, h.Bytes)
+				v.Lag, v.LagBytes = unreadLog(own, groups, c, h.LastRecord, skips.Between), r.unreadBytes(own, groups, c, h.Bytes)
 			}
 			list = append(list, v)
 		}

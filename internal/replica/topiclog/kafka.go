@@ -101,7 +101,9 @@ func (k *kafkaCall) group(name string) *offsets.Group {
 		g.Name, g.Readers = name, offsets.Readers{}
 	}
 	for index, s := range g.Shares {
-		g.Shares[index] = s.At(k.st.consumers.pool.At(k.position(name, uint16(index))).position)
+		if !k.overtaken(name, uint16(index)) {
+			g.Shares[index] = s.At(k.st.consumers.pool.At(k.position(name, uint16(index))).position)
+		}
 	}
 	return g
 }
@@ -140,7 +142,9 @@ func (k *kafkaCall) decide() {
 	case wire.KafkaNextHeir:
 		k.nextHeir()
 	case wire.KafkaPositions:
-		k.listPositions(k.group(k.Name))
+		k.listProgress()
+	case wire.KafkaTakeBack:
+		k.takeBack()
 	case wire.KafkaPassed:
 		k.passed()
 	}
@@ -174,8 +178,11 @@ func (k *kafkaCall) checkPosition() wire.Result {
 
 func (k *kafkaCall) list() {
 	g := k.group(k.Name)
-	for _, s := range g.Shares {
+	for index, s := range g.Shares {
 		k.answer.Items = append(k.answer.Items, wire.KafkaPlace{Result: wire.OK, Place: wire.Place{After: s.Committed}})
+		if k.overtaken(k.Name, uint16(index)) {
+			k.answer.Items[index].Result = wire.Conflict
+		}
 	}
 	readers, format := g.Readers, k.st.entry.Format
 	k.answer.Items[0].Bound = wire.Commit(readers.Mark(format))
@@ -213,7 +220,9 @@ func (k *kafkaCall) commit() {
 		}
 		through = max(through, 1) // a read after 0 would hide losses, and 1 is never a record
 		rewinds := k.st.entry.Format.Has(rule.KafkaRewind) && !k.made && s.Rewinds(max(through, k.origin()), k.Serial)
-		if gap, unfetched := s.Gap(through); through > k.st.entry.Commit || rewinds && !item.Lost && !k.canHold(max(through, k.origin())) {
+		if gap, unfetched := s.Gap(through); k.overtaken(k.Name, item.Share) {
+			outcome.Result = wire.Conflict
+		} else if through > k.st.entry.Commit || rewinds && !item.Lost && !k.canHold(max(through, k.origin())) {
 			outcome.Result = wire.Invalid
 		} else if unfetched {
 			outcome = wire.KafkaPlace{Result: wire.Gap, Place: k.st.lineage.Views().Place(gap.After), Bound: gap.Through}
@@ -242,7 +251,7 @@ func (k *kafkaCall) fetched() {
 				k.answer.Result, k.changed = wire.Invalid, nil
 				return
 			}
-			if item.Lost && g.Name != "" && item.Through > max(s.Position, s.Loss.Through) && k.mayHaveLost(g, item.Share) {
+			if item.Lost && g.Name != "" && item.Through > max(s.Position, s.Loss.Through) && !k.overtaken(g.Name, item.Share) && k.mayHaveLost(g, item.Share) {
 				s.Loss, news = offsets.Loss{Through: item.Through, At: k.st.entry.Time}, true
 			}
 			if !s.Covers(span) {
@@ -258,7 +267,7 @@ func (k *kafkaCall) fetched() {
 
 // drift raises an idle share's position.
 func (k *kafkaCall) drift(g *offsets.Group, index uint16) {
-	if s := &g.Shares[index]; g.Name != "" && s.Idle(k.origin()) {
+	if s := &g.Shares[index]; g.Name != "" && s.Idle(k.origin()) && !k.overtaken(g.Name, index) {
 		*s = s.Drift()
 	}
 }
@@ -311,8 +320,6 @@ func (k *kafkaCall) resume() {
 func (k *kafkaCall) store() {
 	st := k.st
 	for _, g := range k.changed {
-		g.Used = st.entry.At
-		st.kafka.Put(g)
 		for _, item := range k.Items {
 			ref := k.position(g.Name, item.Share)
 			if ref == 0 {
@@ -327,6 +334,8 @@ func (k *kafkaCall) store() {
 				st.entry.Fold(uint64(item.Share), uint64(to))
 			}
 		}
+		g.Used = st.entry.At
+		st.kafka.Put(g) // last, since positionAfter asks how the group stood
 	}
 }
 

@@ -38,6 +38,51 @@ func (k *kafkaCall) listPositions(g *offsets.Group) {
 	}
 }
 
+func (k *kafkaCall) listProgress() {
+	for index, s := range k.group(k.Name).Shares {
+		at := k.st.consumers.pool.At(k.position(k.Name, uint16(index))).position
+		k.answer.Items = append(k.answer.Items, wire.KafkaPlace{Result: wire.OK, Place: k.st.lineage.Views().Place(s.Position), Bound: at})
+	}
+}
+
+// overtaken reports whether another kind of reader has advanced a share's position over log from before one of this group's splits.
+// Such a reader gets the moved gateways' records from the child, so that position does not say that anybody has had them.
+// The consumer group's offset therefore stays where it was, until takeBack.
+func (k *kafkaCall) overtaken(name string, index uint16) bool {
+	own := k.st.host.Ownership()
+	_, split := own.Map.LastSplit(own.Group)
+	if !k.AwaitsParent || k.made || split <= k.origin() {
+		return false
+	}
+	var reached wire.Commit
+	if g, found := k.st.kafka.Find(k.source, name); found {
+		reached = g.Shares[index].Position
+	}
+	return max(reached, k.origin()) < min(split, k.st.consumers.pool.At(k.position(name, index)).position)
+}
+
+// takeBack moves overtaken shares, and their positions, to the number through which every gateway's records have been read.
+func (k *kafkaCall) takeBack() {
+	own, g := k.st.host.Ownership(), k.group(k.Name)
+	if count, _ := own.Map.LastSplit(own.Group); uint64(count) > k.Serial {
+		k.answer.Result = wire.RetryLater // the edge has not asked every child
+		return
+	}
+	for _, item := range k.Items {
+		if !k.overtaken(k.Name, item.Share) {
+			continue
+		}
+		s, at := &g.Shares[item.Share], k.st.consumers.pool.At(k.position(k.Name, item.Share)).position
+		to := max(s.Position, k.origin(), k.st.lineage.Skips().Shared(min(at, item.Through)), wire.BeforeRecords)
+		if to < at && !k.canHold(to) {
+			k.answer.Result = wire.Truncated
+			return
+		}
+		*s = s.At(min(to, at))
+	}
+	k.changed = append(k.changed, g)
+}
+
 func (k *kafkaCall) passed() {
 	g := k.group(k.Name)
 	for _, item := range k.Items {
@@ -52,6 +97,8 @@ func (k *kafkaCall) passed() {
 func (k *kafkaCall) positionAfter(g *offsets.Group, item wire.KafkaItem) wire.Commit {
 	c, own := k.st.consumers.at(k.position(g.Name, item.Share)), g.Shares[item.Share].Position
 	switch {
+	case k.Op != wire.KafkaTakeBack && k.overtaken(g.Name, item.Share):
+		return c.position
 	case k.Op == wire.KafkaPassed && item.Through < k.origin():
 	case k.Op != wire.KafkaPassed && k.AwaitsParent && c.position < k.origin():
 		return c.position

@@ -5,6 +5,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/prefixes"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/offsets"
 )
 
 // newestRecords returns the commit number of the latest record of each position's prefix, in one pass over the topics.
@@ -22,7 +23,8 @@ func newestRecords(positions []*consumer, topics iter.Seq[Topic]) (newest prefix
 //
 // Both sides of a split have the log from before it, and each serves about half of those records. So each
 // counts half of that part, and the groups' figures add up. Only the parent serves commands and the audit trail.
-func unreadLog(o wire.Ownership, c *consumer, through wire.Commit, measure func(from, to wire.Commit) uint64) (sum uint64) {
+// A Kafka consumer group reads it in the parent and holds it in the child, so both count it even if every gateway has moved.
+func unreadLog(o wire.Ownership, groups *offsets.Table, c *consumer, through wire.Commit, measure func(from, to wire.Commit) uint64) (sum uint64) {
 	from, m := c.position, o.Map
 	for i := range m.Version() {
 		s := &m.Splits[i]
@@ -37,7 +39,7 @@ func unreadLog(o wire.Ownership, c *consumer, through wire.Commit, measure func(
 			sum, from = sum+measure(from, to), to
 		}
 		switch stays := wire.IsAudit(c.prefix) || m.IsCommand([]byte(c.prefix)); {
-		case !stays && !s.All:
+		case !stays && (!s.All || c.isKafkas(groups)):
 			sum = (sum + 1) / 2
 		case stays != (side == s.Parent):
 			sum = 0
@@ -46,9 +48,15 @@ func unreadLog(o wire.Ownership, c *consumer, through wire.Commit, measure func(
 	return sum + measure(from, max(from, through))
 }
 
+// isKafkas reports whether a Kafka consumer group holds a position, or stands at it.
+func (c *consumer) isKafkas(groups *offsets.Table) bool {
+	g, found := groups.Find(c.kafkaSource(), c.name)
+	return found && (g.Holder == c.holder || g.Shares[c.index].Position == c.position)
+}
+
 // unreadBytes is unreadLog in bytes, through the end of a log of so many.
-func (r *retention) unreadBytes(o wire.Ownership, c *consumer, total uint64) int64 {
-	return int64(unreadLog(o, c, none, func(from, to wire.Commit) uint64 {
+func (r *retention) unreadBytes(o wire.Ownership, groups *offsets.Table, c *consumer, total uint64) int64 {
+	return int64(unreadLog(o, groups, c, none, func(from, to wire.Commit) uint64 {
 		if to == none {
 			return total - r.before(from).bytes
 		}

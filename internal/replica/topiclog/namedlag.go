@@ -33,6 +33,7 @@ func (st *State) Lags(sinceEntry time.Duration) func() []Lag {
 	}
 	view, count, h, r, past, truncated := st.consumers.freeze(), len(st.consumers.others), *st.entry, st.retention, st.release.past, st.truncation()
 	names, topics, end, own := st.topics.names, st.topics.pool.Freeze(), mark{commit: none, time: st.entry.Time}, st.host.Ownership()
+	groups := st.kafka.Clone()
 	h.Time += sinceEntry // log time moves only with entries
 	return func() []Lag {
 		positions := view.drainShared(count)
@@ -42,7 +43,7 @@ func (st *State) Lags(sinceEntry time.Duration) func() []Lag {
 			lag := Lag{Name: c.name, Truncated: truncated(c)}
 			if behind[c] {
 				next, _ := slices.BinarySearchFunc(marks, c.position+1, func(m mark, commit wire.Commit) int { return cmp.Compare(m.commit, commit) })
-				lag.Time, lag.Bytes = h.Time-marks[next].time, r.unreadBytes(own, c, h.Bytes)
+				lag.Time, lag.Bytes = h.Time-marks[next].time, r.unreadBytes(own, groups, c, h.Bytes)
 			}
 			byName[c.name] = lag.Join(byName[c.name])
 		}
