@@ -9,7 +9,7 @@
   - Twice a second each edge asks each child for such positions, reads the parent's, and tells the child (`kafkadoor/heirs.go`). That needs no client or coordinator, so it goes on after a consumer's last commit or an edge's death. The questions are not logged.
   - A position in the parent need not reach the split if it has no record before that. So the edge searches for its next record, through any splice.
   - If the parent's position goes back, the child's follows as far as it can still hold records. So the lag also shows if the salvage has lost the group's commits.
-  - A grandchild follows the child's position, and so the parent's.
+  - A grandchild follows each of its ancestors, for the stretch of log that each wrote. [A native reader's position is no such news](kafka-and-a-native-reader-skipped-across-a-split.md).
   - The rule only ever delays what happened before: the position is never above the group's offsets in the child.
   - No checkpoint has a new field. The rule applies to commands with a flag, so logs that format 8 already has replay as they did.
 - **Not chosen:**
@@ -20,5 +20,5 @@
   A cluster with a Kafka topic and a split has two unlogged commands a second from each edge to each child, and up to three more for each position in each round while the child has records from before the split.
 - **Tests:** `TestASplitsNewGroupKeepsTheRecordsThatAKafkaGroupHasYetToReadInTheParent`, `TestAKafkaGroupLagsAgainIfASalvageLosesItsCommitOfRecordsThatOnlyTheChildHas` and `TestKafkaPositionsInDescendantsFollowTheFirstGroupsThoughThatNeverReachesItsSplit`.
   The first used to wait until the child had deleted the records. It now waits until the child has released a later one, and at the end requires the deletion.
-  `TestKafkaRecordsStayInTheirPartitionThroughASplit` required the old behaviour, and now requires the opposite, and no lag after the commits.
+  `TestKafkaRecordsStayInTheirPartitionThroughASplit` required the old behaviour, and now requires the opposite. It then requires that the child's position passes the split without a commit there, and no lag after the commits.
   The simulator has `-focus split,kafka`, with four planted bugs. It runs the replicas' rule and a stand-in for the edge's part, and no salvage.
