@@ -220,13 +220,14 @@ func (k *kafkaCall) commit() {
 		}
 		through = max(through, 1) // a read after 0 would hide losses, and 1 is never a record
 		rewinds := k.st.entry.Format.Has(rule.KafkaRewind) && !k.made && s.Rewinds(max(through, k.origin()), k.Serial)
-		if gap, unfetched := s.Gap(through); k.overtaken(k.Name, item.Share) {
+		switch gap, unfetched := s.Gap(through); {
+		case k.overtaken(k.Name, item.Share):
 			outcome.Result = wire.Conflict
-		} else if through > k.st.entry.Commit || rewinds && !item.Lost && !k.canHold(max(through, k.origin())) {
+		case through > k.st.entry.Commit || rewinds && !item.Lost && !k.canHold(max(through, k.origin())):
 			outcome.Result = wire.Invalid
-		} else if unfetched {
+		case unfetched:
 			outcome = wire.KafkaPlace{Result: wire.Gap, Place: k.st.lineage.Views().Place(gap.After), Bound: gap.Through}
-		} else {
+		default:
 			if rewinds {
 				*s = s.Rewind(max(through, k.origin()))
 			}
