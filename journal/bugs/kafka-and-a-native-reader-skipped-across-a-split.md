@@ -22,3 +22,4 @@
   To skip a record from before a split, the position must now be advanced in both groups. A group that returns after a native reader waits while a child is down. A grandchild costs one more question for each further ancestor.
 - **Tests:** `TestKafkaAndANativeReaderSkipNothingWhenTheyTakeTurnsAcrossASplit`, of whose ten cases eight skipped records, while two require that nothing is repeated after a reader has caught up.
   `TestAKafkaGroupIsRefusedWhileOnlyASplitsNewGroupHasRecordsThatANativeReaderLeft` and `TestAKafkaGroupsBacklogInTheParentCountsAsLagAfterASplitThatMovesAll`.
+  In the simulator, half of the seeds of `-focus split,kafka` have such a reader, with two planted bugs. It runs stand-ins for the edge's part. Once that reader has had a turn, the oracle lets a commit meet a gap, since Kafka has not fetched what it read.

@@ -26,12 +26,15 @@ func TestAKafkaGroupAcrossSplitsUnderFaults(t *testing.T) {
 	slow.Skip(t)
 	t.Parallel()
 	run, _ := Focused("split", "kafka")
-	sum := Sweep(run, 1, 30, 1)
+	sum := Sweep(run, 1, 60, 1)
 	for _, failure := range sum.Failures {
 		t.Fatalf("with -focus split,kafka, seed %d: %v", failure.Seed, failure.Err)
 	}
 	if sum.Paths["kafka: position waits for the parent's"] == 0 {
 		t.Error("in no seed did a child's position wait")
+	}
+	if sum.Paths["kafka: position taken back from a native reader"]+sum.Paths["kafka: refused after a native reader"] == 0 {
+		t.Error("in no seed did the consumer group follow a native reader")
 	}
 }
 

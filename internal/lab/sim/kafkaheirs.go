@@ -17,6 +17,7 @@ const kafkaHeirsHolder = 1 << 63
 type kafkaHeirs struct {
 	*kafkaGroup
 	serial uint64
+	native nativeTurns
 	groups [mostSplits + 2]struct {
 		resting time.Duration // its partitions are not read until then
 		shares  [kafkaShares]struct {
@@ -29,7 +30,7 @@ type kafkaHeirs struct {
 
 func (c *cluster) addKafkaHeirs(seed uint64) {
 	w := c.first()
-	h := &kafkaHeirs{kafkaGroup: w.newKafkaGroup(seed)}
+	h := &kafkaHeirs{kafkaGroup: w.newKafkaGroup(seed), native: nativeTurns{occur: seed%2 == 0, had: map[writtenAt]bool{}}}
 	w.kafka, c.kafka = nil, h
 	w.self.every(30*ms, func() { h.read(pick(h.dice, c.groups...)) })
 	w.self.every(60*ms, func() { h.relay(pick(h.dice, c.groups...)) })
@@ -43,8 +44,14 @@ func (h *kafkaHeirs) call(g *World, m wire.KafkaRequest, then func(*wire.KafkaAn
 	}
 	m.Shares, m.Prefix, m.AwaitsParent = kafkaShares, kafkaTopic.Prefix, true
 	h.send(e, &m, func(a *wire.KafkaAnswer) {
-		if a.Result == wire.OK {
+		switch a.Result {
+		case wire.OK:
 			then(a)
+		case wire.Fenced:
+			h.groups[g.index].shares[0].place = 0 // it joins again
+		case wire.Truncated:
+			g.count("kafka: refused after a native reader", 1)
+			h.nativeTurn(pick(h.dice, h.w.cluster.groups...), true)
 		}
 	})
 }
@@ -68,11 +75,21 @@ func (h *kafkaHeirs) read(g *World) {
 	if h.chance(0.03) {
 		own.resting = h.w.now + pick(h.dice, 300*ms, time.Second, 4*time.Second)
 	}
+	if _, split := g.cluster.owners.LastSplit(g.index); h.native.occur && !h.w.healed && own.shares[0].position < split && h.chance(0.3) {
+		h.nativeTurn(g, h.chance(0.5))
+	}
+	if h.native.occur && !h.w.healed && g.cluster.owners.Version() == 0 && own.shares[0].place != 0 {
+		return // so that it has a backlog at the split
+	}
 	if h.w.now < own.resting || g.oracle.positions[crewName] == 0 { // the clerks' oracle lets nothing be released before they begin
 		return
 	}
 	if own.shares[0].place == 0 {
 		h.call(g, wire.KafkaRequest{Op: wire.KafkaOffsets, Take: true, Holder: kafkaHeirsHolder, Name: kafkaPosition}, func(a *wire.KafkaAnswer) {
+			if slices.ContainsFunc(a.Items, isOvertaken) {
+				h.takeBack(g)
+				return
+			}
 			for share := range own.shares {
 				own.shares[share].place = a.Items[share].After
 			}
@@ -104,7 +121,11 @@ func (h *kafkaHeirs) read(g *World) {
 			commits = append(commits, wire.KafkaItem{Share: item.Share, Through: s.place})
 		}
 		h.serial++
-		h.call(g, wire.KafkaRequest{Op: wire.KafkaCommit, Holder: kafkaHeirsHolder, Serial: h.serial, Name: kafkaPosition, Items: commits}, func(*wire.KafkaAnswer) {})
+		h.call(g, wire.KafkaRequest{Op: wire.KafkaCommit, Holder: kafkaHeirsHolder, Serial: h.serial, Name: kafkaPosition, Items: commits}, func(a *wire.KafkaAnswer) {
+			if slices.ContainsFunc(a.Items[:len(commits)], func(p wire.KafkaPlace) bool { return isOvertaken(p) || p.Result == wire.Gap }) {
+				own.shares[0].place = 0
+			}
+		})
 	})
 }
 
@@ -152,10 +173,15 @@ func (h *kafkaHeirs) learn(g *World, cmd *wire.Command, frame wire.Frame) {
 	if m.Decode(cmd.Body) != nil || a.Decode(frame.Body()) != nil {
 		g.failf("a Kafka request or its answer is malformed")
 	}
+	for share, item := range a.Items {
+		if m.Op == wire.KafkaOffsets && item.Result == wire.OK {
+			h.requireHad(g, "offset", share, g.origin(), item.After, 0)
+		}
+	}
 	for i, item := range m.Items {
 		if s := &h.groups[g.index].shares[item.Share]; m.Op == wire.KafkaCommit && a.Result == wire.OK && a.Items[i].Result == wire.OK {
 			s.highest = max(s.highest, item.Through)
-		} else if m.Op == wire.KafkaCommit && a.Result == wire.OK && a.Items[i].Result == wire.Gap {
+		} else if m.Op == wire.KafkaCommit && a.Result == wire.OK && a.Items[i].Result == wire.Gap && h.native.highest == (nativeTurns{}).highest { // it has not fetched what a native reader read
 			g.failf("a Kafka client that had fetched everything was refused its commit of %d", item.Through)
 		}
 	}
@@ -171,13 +197,19 @@ func (h *kafkaHeirs) checkPosition(g *World, p *broker.Consumer) {
 	if p.Position < min(s.position, g.origin()) {
 		g.count("kafka: position went back with the parent's", 1)
 	}
-	for _, wr := range g.oracle.kafkaRecords(share, s.position, p.Position) {
+	h.requireHad(g, "position", share, s.position, p.Position, h.native.highest[g.index][share])
+	s.position = p.Position
+}
+
+// requireHad checks a stretch that has been passed. The records of other groups' gateways may be unread through a number.
+func (h *kafkaHeirs) requireHad(g *World, what string, share int, after, through, othersThrough wire.Commit) {
+	for _, wr := range g.oracle.kafkaRecords(share, after, through) {
 		writer := g.cluster.owners.Writer(g.index, wr.commit)
-		if wr.commit > h.groups[writer].shares[share].highest && !wr.read && wr.discarded == 0 && !g.oracle.inheritedForOthers(wr) {
-			g.failf("the position of Kafka share %d passed over record %d, which is uncommitted in group %d", share, wr.commit, writer)
+		had := wr.commit <= h.groups[writer].shares[share].highest || h.native.had[writtenAt{writer, wr.commit}] || wr.commit <= othersThrough && !g.serves(wr)
+		if !had && !wr.read && wr.discarded == 0 && !g.oracle.inheritedForOthers(wr) {
+			g.failf("the %s of Kafka share %d passed over record %d, which is uncommitted in group %d", what, share, wr.commit, writer)
 		}
 	}
-	s.position = p.Position
 }
 
 // finish requires that the consumer group ceases to hold any record in any group.

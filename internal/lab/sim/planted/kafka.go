@@ -22,5 +22,7 @@ var kafkaBugs = []bug{
 	{"kafka: any news from the parent frees a child's position", kafkaHeirs, "item.Through < k.origin():", "item.Through == 0:"},
 	{"kafka: a child's position waits for good", kafkaHeirs, "		if depends {", "		if depends && false {"},
 	{"kafka: a child's position passes its own uncommitted records", kafkaHeirs, "	default:\n		return own", "	default:\n		return max(own, item.Through)"},
+	{"kafka: a native reader's position in a parent counts for all gateways", kafkaHeirs, "k.made || split <= k.origin() {", "k.made || split <= k.origin() || true {"},
+	{"kafka: a group goes on after a native reader whatever the child has", kafkaHeirs, "Shared(min(at, item.Through))", "Shared(at)"},
 	{"kafka: a former member commits", kafkaCoordinator, "generation < 0 && (g == nil || g.state == empty)", "g.find(member) == nil"},
 }
