@@ -5,9 +5,10 @@
 - **Cause:** A restore advanced each session's count of ids by a constant, 16,384.
 - **Fix:** From format 8 on (`MQTTIDsByHistory`) it advances by up to 16,383 more, by a hash of the new history's id.
 - **Second fix:** That let any two restores meet by chance, though the second usually knows of the first. The seam now gives the number itself. It chooses one that is 2,048 from that of every successor which the folder has recorded, of the latest that left a trace, and of a restore by 0.7.0. That holds for three restores, and later ones may have half the room or less. A history's commit numbers begin at the same remainder, so no record or trace needed a new field.
+- **Third fix:** An independent test, by a model, still saw ids 448 apart. The edge added up to 8,191 at random to the first id after a restore, which is meant for seams of format 7, and the test had read only the seam. Such a seam as the second fix makes now marks each count, by adding whole rounds of ids, and the edge adds nothing to a marked one. The group's present format would not do, since a seam of format 7 may be followed by an upgrade before the gateway returns. In four more trials of three restores, with `mosquitto_sub`, the closest ids were 2,488 apart.
 - **Open:** Two restores that share neither a folder nor a trace still meet by chance: about once in 14,336 for each id that the two have drawn. So can two that know of each other, once one has abandoned over 2,048 ids of one session. A seam in format 7, which only `promote` and one group's salvage still make, has the old rule.
 - **Cost:** A restore uses up about 25,600 ids on average, so a session's count comes round sooner.
-- **Test:** `TestAfterFormat7HistoriesOfOneCopyDrawDifferentPacketIDs`, and `TestRestoresThatKnowOfEachOtherDrawPacketIDsFarApart`, each with a planted bug.
+- **Test:** `TestAfterFormat7HistoriesOfOneCopyDrawDifferentPacketIDs`, `TestRestoresThatKnowOfEachOtherDrawPacketIDsFarApart` and `TestRestoresWhoseSeamsAreApartGiveTheClientIDsAsFarApart`, each with a planted bug.
 
 ## Why no rule ends it
 

@@ -33,7 +33,7 @@ type withheldIDs struct {
 const (
 	// groupStride keeps apart the packet ids of two groups that have split, and so have much the same commit numbers.
 	groupStride = 12_517
-	// restoreSpread keeps apart the ids of two clusters that were restored from one copy. The log does that only from format 8 on.
+	// restoreSpread keeps apart the ids of two clusters that were restored from one copy. It is left out where the seam has done that, which takes format 8.
 	restoreSpread = 1 << 13
 	// emptyID is the packet id of no message: see refund.
 	emptyID = 1 << 15
@@ -60,8 +60,8 @@ func (sub *subscriber) isInUse(id uint16) bool {
 
 // takeID returns the packet id for a record at QoS 2. It must not be sent before the outbox is stored.
 func (sub *subscriber) takeID(commit wire.Commit) (id uint16) {
-	i := slices.IndexFunc(sub.spareIDs, func(id uint16) bool { return !sub.isInUse(id) }) // by a message at QoS 1
-	if sub.keepsSpare && len(sub.spareIDs) == 0 && sub.drawn != 0 {                       // the first id since a restore
+	i := slices.IndexFunc(sub.spareIDs, func(id uint16) bool { return !sub.isInUse(id) })           // by a message at QoS 1
+	if sub.keepsSpare && len(sub.spareIDs) == 0 && sub.drawn != 0 && !wire.MQTTIsApart(sub.drawn) { // the first id since a restore
 		sub.drawn += xxh3.Hash(sub.config.Nonce[:]) % restoreSpread
 	}
 	if i < 0 {

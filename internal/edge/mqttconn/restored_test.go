@@ -139,3 +139,22 @@ func TestTwoRestoresOfOneCopyInFormat7GoOnFromOtherIDs(t *testing.T) {
 		t.Errorf("both give the command the id %v", ids)
 	}
 }
+
+// The seams have chosen how far each skips, and the id that the client gets must keep that distance.
+func TestRestoresWhoseSeamsAreApartGiveTheClientIDsAsFarApart(t *testing.T) {
+	for connection := range byte(20) {
+		for _, skip := range []uint64{2048, 4096, 14000} {
+			found := atQoS2("own/#")
+			found.Revision, found.Drawn = 1, 500
+			found.Doubt(skip)
+			found.MarkApart()
+			found.Doubted, found.Finishing = true, true
+			r := resumedRig(t, true, found, 10)
+			r.sub.config.Nonce[0] = connection
+			r.deliverTo(1, wire.Delivery{}, record(11, "own/close"))
+			if got, want := r.got[len(r.got)-1], uint16(1+500+wire.MQTTLostDraws+skip); got.Type != mqtt.Publish || got.ID != want {
+				t.Fatalf("after a skip of %d the client gets %+v, and not the id %d", skip, got, want)
+			}
+		}
+	}
+}

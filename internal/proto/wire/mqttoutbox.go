@@ -90,6 +90,19 @@ func (m *MQTTOutbox) End() { *m = MQTTOutbox{Drawn: m.Drawn, Habits: m.Habits} }
 // MQTTLostDraws is how many packet ids a session is taken to have drawn in a history that is lost.
 const MQTTLostDraws = 1 << 14
 
+// mqttApart is whole rounds of packet ids, and more than any session draws. A count has it once a seam has chosen how far it skips.
+const mqttApart = (1<<16 - 1) << 24
+
+// MarkApart follows a Doubt whose number was chosen to be far from other histories'. It changes no packet id.
+func (m *MQTTOutbox) MarkApart() {
+	if m.Drawn != 0 && !MQTTIsApart(m.Drawn) {
+		m.Drawn += mqttApart
+	}
+}
+
+// MQTTIsApart reports whether an MQTTOutbox.Drawn has that mark. An edge must then skip no ids of its own accord.
+func MQTTIsApart(drawn uint64) bool { return drawn >= mqttApart }
+
 // Doubt gives up the packet ids that may have been used in a history that is lost. It changes no slice.
 // The count skips up to as many again by a number that varies with the new history, since another may have gone on from the same copy.
 func (m *MQTTOutbox) Doubt(spread uint64) {

@@ -148,7 +148,7 @@ func (b *Broker) control() error {
 		return nil
 	case cmd.Kind == kindDisown && c.Len() == 0:
 		b.table.Disown(at)
-		b.mqtt.Disown(b.entry.Format, b.entry.At, 0)
+		b.mqtt.Disown(b.entry.Format, b.entry.At, 0, false)
 		return nil
 	case cmd.Kind == kindDropConsumer:
 		return b.topicLog.DropPosition(string(cmd.Name), string(cmd.Body))

@@ -61,11 +61,11 @@ func (b *Broker) historyCommand() (err error) {
 	switch c := wire.NewCursor(cmd.Body); {
 	case cmd.Kind == kindBeginHistory && (c.Len() == 40 || c.Len() == 43 && b.entry.Format.Has(rule.SalvagedGroups)) && b.lineage.MayBeginHistory():
 		id, parent, shared := c.ID(), c.ID(), c.Commit()
-		packetIDs, unasked := xxh3.Hash(id[:]), false
-		if c.Len() > 0 {
+		packetIDs, apart, unasked := xxh3.Hash(id[:]), c.Len() > 0, false
+		if apart {
 			packetIDs, unasked = uint64(c.U16()), c.U8() != 0
 		}
-		b.beginHistory(id, parent, shared, packetIDs)
+		b.beginHistory(id, parent, shared, packetIDs, apart)
 		b.lineage.SetUnasked(unasked)
 	case remakes:
 		err = b.topicLog.Remake(name)
@@ -86,12 +86,12 @@ func (b *Broker) historyCommand() (err error) {
 	return err
 }
 
-func (b *Broker) beginHistory(id, parent [16]byte, shared wire.Commit, packetIDs uint64) {
+func (b *Broker) beginHistory(id, parent [16]byte, shared wire.Commit, packetIDs uint64, apart bool) {
 	shared = b.lineage.BeginHistory(id, parent, shared, func(yield func(lineage.LastWrite) bool) {
 		b.Topics("")(func(t Topic) bool { return yield(lineage.LastWrite{Topic: t.Name, Commit: t.Last}) })
 	})
 	b.fates.Salvage(shared)
 	b.table.Disown(b.entry.At)
-	b.mqtt.Disown(b.entry.Format, b.entry.At, packetIDs)
+	b.mqtt.Disown(b.entry.Format, b.entry.At, packetIDs, apart)
 	_ = b.lineups.CallOff(b.lineups.Given) // it fails if none is planned
 }

@@ -79,7 +79,7 @@ func TestASeamSaysHowManyFurtherPacketIDsAreSkipped(t *testing.T) {
 	e.run(e.next(wire.MQTTCommand{Sends: true, MQTTOutbox: wire.MQTTOutbox{Revision: 1, Drawn: 500}}), wire.OK, 0)
 	p.head.Last += 1000
 	p.commitEntry(AppendBeginHistoryWith(nil, [16]byte{2}, [16]byte{1}, p.entry.Commit, 3000, false))
-	if drawn := p.dial(t, "billing", persistent).log(wire.Registered).Drawn; drawn != 500+wire.MQTTLostDraws+3000 {
+	if drawn := p.dial(t, "billing", persistent).log(wire.Registered).Drawn; drawn%(1<<16-1) != 500+wire.MQTTLostDraws+3000 || !wire.MQTTIsApart(drawn) {
 		t.Errorf("the count goes from 500 to %d", drawn)
 	}
 }

@@ -8,11 +8,11 @@ import (
 
 // Disown forgets every connection and packet id, for a cluster that has lost the end of its log. An id that was
 // released in the lost part would otherwise swallow the next message that is like it. at is the running command's number,
-// and history is a hash of the new history's id, or 0.
+// and history says how many further ids each session skips. apart says that the seam has chosen that number: see wire.MQTTOutbox.MarkApart.
 //
 // From format 4 on a session that has positions stays, since nothing else would ever delete them. From format 5
 // on so does every persistent one: its tags name records that the log still has, and its client may have subscribed since.
-func (t *Table) Disown(format wire.Format, at wire.Commit, history uint64) {
+func (t *Table) Disown(format wire.Format, at wire.Commit, history uint64, apart bool) {
 	if !format.Has(rule.MQTTIDsByHistory) {
 		history = 0
 	}
@@ -34,7 +34,9 @@ func (t *Table) Disown(format wire.Format, at wire.Commit, history uint64) {
 		s.nonce, s.connection, s.ousted, s.Held, s.Doubted = wire.Nonce{}, t.horizon, oustedConnection{}, nil, true
 		s.term.left = s.term.left || s.shares() // nothing watches its connection any more, and the other members need its shares
 		s.Finishing, s.Reopening = s.Publishes, false
-		s.Doubt(history)
+		if s.Doubt(history); apart {
+			s.MarkApart()
+		}
 		s.ended = s.ended || s.Drawn != 0 && !s.persistent && !s.pinned() // it stays only for that count
 		t.restore(&keys[i], &s)
 	}
