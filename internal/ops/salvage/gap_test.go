@@ -3,6 +3,7 @@ package salvage
 import (
 	"bytes"
 	"slices"
+	"sort"
 	"testing"
 	"time"
 
@@ -73,7 +74,7 @@ func TestEverySuccessorOfALogHasTheSameClock(t *testing.T) {
 					if format == wire.Format7 && state.Timing().Skipped != wire.ClockJump {
 						t.Fatal("the seam has begun a jump that a primary of 0.7.0 would not end")
 					}
-					got := firstCount(head, state.Timing(), now)
+					got, _ := firstLead(head, state.Timing(), now)
 					if off := got.Clock - time.Duration(now.UnixNano()) - 2*wire.ClockJump; off.Abs() > time.Second || got.Skipped != 2*wire.ClockJump {
 						t.Errorf("format %d, age %v, error %v, %d seams: the clock is %v off, and has skipped %v", format, age, wrong, seams, off, got.Skipped)
 					}
@@ -83,8 +84,10 @@ func TestEverySuccessorOfALogHasTheSameClock(t *testing.T) {
 	}
 }
 
-// firstCount returns that of a lone replica which starts on a log at a time. It is zero if that replica does not lead.
-func firstCount(head vsr.Header, timing broker.Timing, now time.Time) clock.Count {
+const firstCountTick = 10 * time.Millisecond
+
+// firstLead returns the count of a lone replica which starts on a log at a time, and when it began to lead. The count is zero if it does not.
+func firstLead(head vsr.Header, timing broker.Timing, now time.Time) (clock.Count, time.Time) {
 	var elapsed time.Duration
 	k := clock.New(clock.Config{
 		Replicas: 1, Wall: func() time.Time { return now.Add(elapsed - clock.Patience) }, Elapsed: func() time.Duration { return elapsed },
@@ -93,9 +96,9 @@ func firstCount(head vsr.Header, timing broker.Timing, now time.Time) clock.Coun
 		},
 	})
 	for ; !k.Lead(true, true) && elapsed < 2*clock.Patience; k.Tick() {
-		elapsed += 10 * time.Millisecond
+		elapsed += firstCountTick
 	}
-	return k.Now()
+	return k.Now(), now.Add(elapsed - clock.Patience)
 }
 
 // Between the revocation of a rotated certificate and word of the new one, a gateway's commands would be released.
@@ -123,9 +126,9 @@ func TestAFastClockEndsNoExpiryInASeamOfFormat7(t *testing.T) {
 
 // The command sees the same as with a right clock and data that is three days old. The replicas do not.
 func TestAClockThatIsThreeDaysFastEndsNoExpiry(t *testing.T) {
-	const day = 24 * time.Hour
+	const day, room = 24 * time.Hour, wire.LongestBegunJump
 	for _, age := range []time.Duration{0, day, 25 * day} {
-		for _, ahead := range []time.Duration{0, day, 3 * day, 400 * day} {
+		for _, ahead := range []time.Duration{0, day, room + 2*time.Second, room + 30*time.Minute, 3 * day, 400 * day} {
 			for seams := range 3 { // before the fast one, which never ran
 				state, head := survivorOf(wire.Format8)
 				now := lost.Add(age)
@@ -135,22 +138,27 @@ func TestAClockThatIsThreeDaysFastEndsNoExpiry(t *testing.T) {
 						head = e.Header
 					}
 				}
-				count, waited := firstCountAfter(head, state.Timing(), now, time.Hour)
-				if early := count.Clock - count.Skipped - time.Duration(now.Add(waited).UnixNano()); early > time.Second || ahead == 0 && waited > 0 {
-					t.Errorf("age %v, error %v, after %d seams: the primary waits %v, and ends expiries %v early", age, ahead, seams, waited, early)
+				count, began := earliestLead(head, state.Timing(), now, ahead+day)
+				slack, longest := time.Duration(seams+1)*time.Millisecond, ahead-room // each seam is a millisecond later than its survivor
+				if seams > 0 {
+					longest += min(age, room) // which the earlier ones have used
+				}
+				byLog, byPrimary := time.UnixMilli(int64(state.ExpiryClock())).Sub(began), time.Unix(0, int64(count.Clock-count.Skipped)).Sub(began)
+				if waited := began.Sub(now); count.Clock == 0 || max(byLog, byPrimary) > slack || waited > max(0, longest)+firstCountTick {
+					t.Errorf("age %v, error %v, after %d seams: the primary waits %v, and ends expiries %v early, and its log %v", age, ahead, seams, waited, byPrimary, byLog)
 				}
 			}
 		}
 	}
 }
 
-// firstCountAfter is firstCount for a replica that may have to wait. It is started again, a step later each time.
-func firstCountAfter(head vsr.Header, timing broker.Timing, now time.Time, step time.Duration) (count clock.Count, waited time.Duration) {
-	for ; ; waited += step {
-		if count = firstCount(head, timing, now.Add(waited)); count.Clock != 0 {
-			return count, waited
-		}
-	}
+// earliestLead is firstLead for the earliest start with which the replica leads, to a millisecond.
+func earliestLead(head vsr.Header, timing broker.Timing, now time.Time, within time.Duration) (clock.Count, time.Time) {
+	start := func(millis int) time.Time { return now.Add(time.Duration(millis) * time.Millisecond) }
+	return firstLead(head, timing, start(sort.Search(int(within.Milliseconds()), func(millis int) bool {
+		count, _ := firstLead(head, timing, start(millis))
+		return count.Clock != 0
+	})))
 }
 
 func TestAnUnaskedSalvageStaysSoUntilItsRestoreIsFinished(t *testing.T) {
