@@ -29,6 +29,8 @@ type blindSalvage struct {
 	last           client.Result // its latest write
 	written        []string
 
+	keepsSplits bool // the edge's splits.json outlives the loss
+
 	disk  local.DiskCopy
 	files map[string][]byte // the operator's and the edge's, from before the plan
 }
@@ -78,19 +80,26 @@ func (b *blindSalvage) split() {
 }
 
 // salvage stops every node, and leaves only the other groups with word of the split. It starts the parent and the edge.
-func (b *blindSalvage) salvage() {
+func (b *blindSalvage) salvage(flags ...string) {
 	parents := b.Group(b.parent)
 	b.must(local.Each(slices.Concat(parents, b.sibling, b.child), (*local.Replica).Kill), b.Edges[0].Kill(), parents[0].RestoreDisk(b.disk))
+	var err error
+	b.disk, err = parents[0].CopyDisk() // for another salvage
+	b.must(err)
 	for file, text := range b.files {
 		b.must(os.WriteFile(file, text, 0o600))
 	}
 	for _, r := range slices.Concat(parents, b.sibling) {
 		b.must(os.RemoveAll(filepath.Join(filepath.Dir(r.Data), past.NamesFile)))
 	}
-	b.must(os.RemoveAll(filepath.Join(b.Config.EdgeDir(0), "splits.json")))
-	b.goBack(b.parent)
+	if !b.keepsSplits {
+		b.must(os.RemoveAll(b.keptSplits()))
+	}
+	b.goBack(b.parent, flags...)
 	b.eventually("the salvaged group has a primary", func() error { _, err := b.Groups[b.parent].Primary(b.ctx()); return err })
 }
+
+func (b *blindSalvage) keptSplits() string { return filepath.Join(b.Config.EdgeDir(0), "splits.json") }
 
 func (b *blindSalvage) edgeGroups() []edgeserver.GroupStatus {
 	return admin.AskEdges[edgeserver.Status](b.ctx(), b.Admin, admin.EdgeStatusPath)[0].Value.Groups
@@ -107,6 +116,13 @@ func (b *blindSalvage) expectHeld(reason string) {
 			b.t.Fatal("the edge uses the salvaged group, which does not know of its split")
 		}
 		return mentions(groups[b.parent].NotReady, []string{reason})
+	})
+}
+
+func (b *blindSalvage) expectStatusSays(parts ...string) {
+	b.eventually("status says so", func() error {
+		out, err := b.tryCommand("status")
+		return mentions(fmt.Sprint(out, err), parts)
 	})
 }
 
@@ -133,6 +149,12 @@ func (b *blindSalvage) expectParentDisowns() {
 
 func salvageWhileAwareSiblingIsDown(t *testing.T) *blindSalvage {
 	b := planBlindSalvage(t, 0)
+	b.splitInSightOfSibling()
+	b.salvage()
+	return b
+}
+
+func (b *blindSalvage) splitInSightOfSibling() {
 	b.split()
 	b.eventually("the sibling knows", func() error {
 		if primary, err := b.Groups[1].Primary(b.ctx()); err != nil || len(primary.Splits.Splits) == 0 {
@@ -140,8 +162,6 @@ func salvageWhileAwareSiblingIsDown(t *testing.T) *blindSalvage {
 		}
 		return nil
 	})
-	b.salvage()
-	return b
 }
 
 // Groups hear of each other only through edges, and those stop doubting the group once its restore is finished.
@@ -159,6 +179,7 @@ func TestABlindlySalvagedGroupWaitsForAGroupThatKnowsOfItsSplit(t *testing.T) {
 	b := salvageWhileAwareSiblingIsDown(t)
 	written, reader := b.writeLater(), b.consumer(client.ConsumerConfig{Prefix: "t", AllGroups: true})
 	b.expectHeld("group 1 may know of a split")
+	b.expectStatusSays("edges do not use group 0 yet, because group 1 may know of a split")
 	b.must(local.Each(b.sibling, (*local.Replica).Start))
 	b.expectParentDisowns()
 	b.must(local.Each(b.child, (*local.Replica).Start), written())
@@ -179,6 +200,7 @@ func TestABlindlySalvagedGroupWaitsWhileGroup0HasAPlanToSplitIt(t *testing.T) {
 			b.salvage()
 			b.must(local.Each(b.sibling, (*local.Replica).Start))
 			b.expectHeld("split 1 --call-off")
+			b.expectStatusSays("edges do not use group 1 yet", "split 1 --call-off")
 			b.commandFails(argv("restore finish --without-names --timeout 50s"), "split 1 --call-off")
 			if !happened {
 				b.command(argv("split 1 --call-off --timeout 50s"), "called off")

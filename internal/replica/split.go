@@ -9,9 +9,17 @@ import (
 // Splits is broker.Splits, as far as the node has applied the log.
 func (n *Node) Splits() lineup.Splits { return n.applied.splits }
 
+// noSplits stands in for the map of a log that was salvaged from before the cluster's first plan. Edges must still
+// hear which lineups it has called off. They read nothing else from a map without splits.
+var noSplits = &wire.Map{Roots: 1}
+
 // tellSplits goes before each State, so that no edge has a commit number from after a split that it does not know.
 func (n *Node) tellSplits(e *Edge) {
-	if m := n.applied.splits.Frame(&n.applied.lineups); m.Map != nil && m != e.splits {
+	m := n.applied.splits.Frame(&n.applied.lineups)
+	if m.Map == nil && m.Given > 0 && n.applied.lineage.History.Began != 0 {
+		m.Map = noSplits
+	}
+	if m.Map != nil && m != e.splits {
 		e.splits = m
 		e.send(m.Append(nil))
 	}

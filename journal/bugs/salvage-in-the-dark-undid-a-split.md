@@ -14,7 +14,7 @@ The command then sees the same as in a cluster that was never split. But other n
 
 - **How it showed:** The salvaged parent and an edge that had missed the split were started first. A moved gateway's write got an offset that the child had given out, and a reader went past the records that only the child had.
 - **Cause:** The parent served at once, and learned of the split only when another group's primary next answered it. If no other group had the split, it never did, since edges refused the child's announcement.
-- **Fix:** A salvage that some other group does not answer says so in its seam, and the replicas say so in each State until the restore is finished. An edge then takes them for replicas that do not serve, until it has heard every other group's primary. Group 0 now tells edges of every plan, and a plan for the salvaged group keeps that group unused until the child shows itself or `split --call-off` ends it. `restore finish` refuses beside such a plan, and otherwise gives the parent the map first. An edge also asks an unknown group that announces itself for its map. It takes one split from that, if the parent has been salvaged and has never given out that lineup's number, so a split that was called off cannot return.
+- **Fix:** A salvage that some other group does not answer says so in its seam, and the replicas say so in each State until the restore is finished. An edge then takes them for replicas that do not serve, until it has heard every other group's primary. Group 0 now tells edges of every plan, and a plan for the salvaged group keeps that group unused until the child shows itself or `split --call-off` ends it. `restore finish` refuses beside such a plan, and otherwise gives the parent the map first. An edge also asks an unknown group that announces itself for its map. It takes one split from that, if the parent has been salvaged and has never given out that lineup's number, so that a split which was called off does not return. [At first it did](a-called-off-split-returned.md). Plain `status` says why a group is held, which at first only `status --group` did.
 - **Tests:** `TestABlindlySalvagedGroupWaitsForAGroupThatKnowsOfItsSplit`, `TestABlindlySalvagedGroupWaitsWhileGroup0HasAPlanToSplitIt`, `TestABlindlySalvagedGroupLearnsOfItsSplitFromTheNewGroup` and `TestRestoreFinishTellsABlindlySalvagedGroupOfItsSplit`, on real processes. Two planted bugs have unit tests. The simulator does not run this rule.
 - **Cost:** Until `restore finish`, such a group serves through no edge that has started since another group went down, unless the salvage had `--without-split`. Its seam is in format 8.
 

@@ -43,11 +43,34 @@ func joinStatuses(op *cli.Operator, groups []Report) groupsStatus {
 			all.Warnings = append(all.Warnings, fmt.Sprintf("group %d: %s", index, warning))
 		}
 	}
-	all.Warnings = slices.Concat(all.Warnings, startAdvice(groups...), spareWarnings(groups...))
+	all.Warnings = slices.Concat(all.Warnings, holdWarnings(groups), startAdvice(groups...), spareWarnings(groups...))
 	if err := CheckAlike(primaries); err != nil {
 		all.Warnings = append(all.Warnings, err.Error())
 	}
 	return all
+}
+
+// holdWarnings says why edges do not use a group that was salvaged while another was down. An edge that no group serves cannot say so itself.
+func holdWarnings(groups []Report) (warnings []string) {
+	first := groups[0].mostAdvanced().Splits
+	for index, s := range groups {
+		if s.Primary == nil || !s.mostAdvanced().Unasked || len(s.edgesDown()) == 0 {
+			continue
+		}
+		var reasons []string
+		for other, o := range groups {
+			if o.Primary == nil {
+				reasons = append(reasons, config.UnheardError(other).Error())
+			}
+		}
+		if first.Turn != nil && first.Turn.Parent == index && first.Count() == len(groups) {
+			reasons = append(reasons, config.LostPlanError(index).Error())
+		}
+		for _, reason := range reasons {
+			warnings = append(warnings, fmt.Sprintf("edges do not use group %d yet, because %s", index, reason))
+		}
+	}
+	return warnings
 }
 
 func (all groupsStatus) write(w io.Writer) {

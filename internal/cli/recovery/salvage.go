@@ -216,7 +216,7 @@ func salvageGroup(ctx context.Context, op *cli.Operator, survivor salvage.Surviv
 		fmt.Fprintln(w, "Then copy each edge's new node.toml to its host, and restart the edges one at a time.")
 		if report.Unasked {
 			fmt.Fprintln(w, "Another group is down, and may know of a split that this data lacks. So the edges use this group only once every other runs: start or salvage those too.")
-			fmt.Fprintln(w, "If that must wait, and no split of this group is newer than this folder, salvage again with --without-split.")
+			fmt.Fprintln(w, "If that must wait, and no split of this group is newer than this folder, stop this group and salvage it again with --without-split.")
 		}
 		fmt.Fprintln(w, "Last, run: harrowgate restore finish")
 	})

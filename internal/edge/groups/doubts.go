@@ -2,6 +2,7 @@ package groups
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 
 	"corvale.example/harrowgate/internal/ops/config"
@@ -38,7 +39,7 @@ func (d *Doubts) Doubt(salvaged int) error {
 	defer d.mu.Unlock()
 	for group := range d.listed {
 		if _, heard := d.primaries[group]; !heard && group != salvaged {
-			return fmt.Errorf("group %d may know of a split that this group's salvage lacks; start or salvage that group", group)
+			return config.UnheardError(group)
 		}
 	}
 	if first := d.primaries[0]; first.Planned && salvaged != 0 {
@@ -47,6 +48,14 @@ func (d *Doubts) Doubt(salvaged int) error {
 		}
 	}
 	return nil
+}
+
+// CalledOff reports whether a replica of a split's parent shows that the split has been called off. Its log has
+// then given out the split's number, and has neither the split nor its plan. That of a finished split takes a salvage.
+func CalledOff(split wire.GroupSplit, parent wire.Splits) bool {
+	return split.Lineup.Number <= parent.Given && !slices.ContainsFunc(parent.Map.Splits, func(s wire.GroupSplit) bool {
+		return s.Parent == split.Parent && s.Lineup.Number == split.Lineup.Number
+	})
 }
 
 // CheckLost fails unless a group's log has never given out a lineup's number. One that it has called off must not pass for a child that it has forgotten.

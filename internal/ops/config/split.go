@@ -141,6 +141,13 @@ func (group LostPlanError) Error() string {
 		`If it has not happened, or they are lost too, run "harrowgate split %[1]d --call-off"`, int(group))
 }
 
+// An UnheardError is a group without a primary, for which one that was salvaged in its absence waits.
+type UnheardError int
+
+func (group UnheardError) Error() string {
+	return fmt.Sprintf("group %d may know of a split that this group's salvage lacks; start or salvage that group", int(group))
+}
+
 // HasForks reports whether the file tells of any resize or split, and so may well be out of date.
 func (c Cluster) HasForks() bool { return len(c.Resized) > 0 || c.Splitting != nil }
 
@@ -165,6 +172,13 @@ func (e Edge) splitsFile() string { return filepath.Join(e.Dir, "splits.json") }
 // KeepSplits saves the splits that e has, for WithKeptSplits.
 func (e Edge) KeepSplits() error {
 	return WriteSummed(e.splitsFile(), keptSplits{e.Cluster, e.GroupMap()})
+}
+
+// ForgetSplits leaves only so many of the kept splits.
+func (e Edge) ForgetSplits(but int) error {
+	kept := e.WithKeptSplits().GroupMap()
+	kept.Splits = kept.Splits[:min(but, len(kept.Splits))]
+	return e.WithSplits(kept).KeepSplits()
 }
 
 // WithKeptSplits returns e with the splits that it had heard of when it last ran. If that file is lost, it hears of them again from their parents.

@@ -56,6 +56,8 @@ type Seam struct {
 	settles vsr.Lineup
 	// callsOff, if not 0, is the lineup of a split that was planned, and is not known to have happened. Its replicas are of the old history.
 	callsOff vsr.Lineup
+	// calledOff, if not 0, is the last such lineup that the folder has recorded. The survivor may be from before that.
+	calledOff vsr.Lineup
 	// enters, if not 0, is the first lineup of a split's child whose log ends at the fork. Only an entry of that one makes the log the child's.
 	enters vsr.Lineup
 }
@@ -196,6 +198,9 @@ func (s Seam) entries(head vsr.Header, skip wire.Commit, timing broker.Timing, r
 	}
 	if s.Map.Version() > 0 {
 		add(0, 1, broker.AppendAdoptMap(make([]byte, vsr.HeaderSize), s.Group, s.Map))
+	}
+	if s.calledOff != 0 {
+		add(0, 1, broker.AppendCallOff(make([]byte, vsr.HeaderSize), s.calledOff))
 	}
 	for chunk := range slices.Chunk(s.Facts, commandsPerEntry/8) {
 		add(0, len(chunk), broker.AppendAdopt(make([]byte, vsr.HeaderSize), chunk, nil))

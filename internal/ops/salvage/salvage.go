@@ -96,6 +96,7 @@ type Report struct {
 	Shared wire.Place `json:"-"` // Through, with its view
 	Head   vsr.Header `json:"-"` // the successor's last entry
 
+	callsOff   vsr.Lineup // of the split, with SplitCalledOff
 	wills      []droppedWill
 	logged     []directory.Fact  // the directory in the survivor's log
 	inForce    []wire.Revocation // in the successor's log
@@ -306,7 +307,12 @@ func RunGroup(c *config.Cluster, survivor Survivor, names []broker.Name, current
 	if from.blocked, err = readBlocklists(from.replicaFolders(), survivor.Revoked); err != nil {
 		return report, err
 	}
+	calledOff, err := registry.Of(*c).LastCalledOff(group.Index)
+	if err != nil {
+		return report, err
+	}
 	withNames := func(seam *Seam) {
+		seam.calledOff = vsr.Lineup(calledOff)
 		if seam.Names, seam.Unasked = names, unasked; current {
 			seam.Remembered = past.Names{} // its other names have been deleted since
 		}
@@ -318,6 +324,11 @@ func RunGroup(c *config.Cluster, survivor Survivor, names []broker.Name, current
 		report.Unserved = unserved(c.Map(), group.Index, from.kin.salvagesOf(group.Index), report.Last)
 		if err := registry.Of(*c).RecordSalvage(registry.Salvage{Group: group.Index, First: report.Began, Shared: report.Through}); err != nil {
 			return err
+		}
+		if report.SplitCalledOff {
+			if err := registry.Of(*c).RecordCallOff(group.Index, int(report.callsOff)); err != nil {
+				return err
+			}
 		}
 		from.leaveTrace(Trace{group.Index: wire.Commit(report.Began)})
 		salvaged, _ := c.Seat(from.place)

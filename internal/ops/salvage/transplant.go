@@ -163,7 +163,7 @@ func graft(source *store.Store, found vsr.Recovered, target *store.Store, state 
 		Resumes: uint64(head.Last), Holes: holes, Damaged: found.Damaged || !found.Meta.Whole || holes != nil,
 		Retention: admin.Retention{MaxAgeMS: limits.MaxAge.Milliseconds(), MaxBytes: limits.MaxBytes, MinAgeMS: state.Shared().MinAge().Milliseconds(), Archive: state.Archiving().Store},
 		Archive:   SharedArchives(state.Archiving().List), LockedOut: seam.lockedOut(state.Archiving().List),
-		Topics: stats.Topics, Consumers: stats.Consumers, Sessions: stats.Table.Sessions, wills: wills, logged: known.Facts(),
+		Topics: stats.Topics, Consumers: stats.Consumers, Sessions: stats.Table.Sessions, wills: wills, callsOff: seam.callsOff, logged: known.Facts(),
 		Revocations: len(seam.Revocations) - len(later), Postponed: later, inForce: state.Revocations().Settled(), Head: head, rolledBack: rolledBack,
 	}, target.SaveMeta(vsr.Meta{View: head.View, Keep: keep, Whole: true, Replicas: found.Meta.Replicas})
 }

@@ -16,6 +16,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/folders"
 	"corvale.example/harrowgate/internal/ops/layout"
+	"corvale.example/harrowgate/internal/ops/registry"
 	"corvale.example/harrowgate/internal/ops/resizing"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -252,6 +253,9 @@ func (p *Parent) callOff(ctx context.Context, s *config.Split) (*config.Cluster,
 		if _, err := group.Commit(ctx, admin.Change{Split: &change}); err != nil {
 			return nil, p.explainCallOff(ctx, err)
 		}
+	}
+	if err := registry.Of(p.Cluster).RecordCallOff(s.Parent, s.Lineup.Number); err != nil {
+		return nil, err
 	}
 	planned := p.Cluster
 	planned.Splitting = &config.Splitting{Commands: planned.CommandPrefixes(), Split: *s}

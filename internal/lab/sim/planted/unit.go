@@ -28,6 +28,12 @@ var unitBugs = map[bug][]string{
 		"ops/salvage", "TestAnUnaskedSalvage"),
 	{"history: an edge overlooks the plan that a salvage lost", "internal/edge/groups/doubts.go", "first.Planned && salvaged != 0", "first.Planned && salvaged < 0"}: unitTest(
 		"edge/groups", "TestAnEdgeDoubts"),
+	{"history: an edge takes a planned split for one that was called off", "internal/edge/groups/doubts.go", "ContainsFunc(parent.Map.Splits,", "ContainsFunc(parent.Done().Splits,"}: unitTest(
+		"edge/groups", "TestOnlyALogThatHasGivenUp"),
+	{"history: an edge skips packet ids on top of its seam's", "internal/edge/mqttconn/ids.go", " && !wire.MQTTIsApart(sub.drawn)", ""}: unitTest(
+		"edge/mqttconn", "TestRestoresWhoseSeamsAreApart"),
+	{"history: a primary begins a second before the date of its seam", keeperFile, "k.SeamAhead() > 0", "k.SeamAhead() > time.Second"}: unitTest(
+		"ops/salvage", "TestAClockThatIsThreeDaysFast"),
 	{"history: a primary begins before the date of its seam", keeperFile, " || hasServed && k.SeamAhead() > 0", ""}: unitTest(
 		"ops/salvage", "TestAClockThatIsThreeDaysFast"),
 	{"history: a successor's first start skips its survivor's age again", "internal/ops/salvage/gap.go", "if by <= broker.LeadTolerance {", "if true {"}: unitTest(
