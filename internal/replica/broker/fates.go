@@ -3,6 +3,7 @@ package broker
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"corvale.example/harrowgate/internal/base/flat"
@@ -39,12 +40,16 @@ func (b *Broker) fleetRequest(out *[]byte) {
 	b.fates.Advance(b.ExpiryClock(), call.At)
 	b.verdict.needed = b.verdict.needed || call.Op == wire.FleetSend
 	result, reason := wire.OK, ""
+	var unknown func() []byte
 	switch {
 	case b.revocations.SenderMayBeRevoked():
 		result = wire.RetryLater
 	case call.Op == wire.FleetSend:
 		b.writers.sample(b.entry, b)
-		call.Keys = b.ahead.keysOfPart()
+		if call.Keys = b.ahead.keysOfPart(); out != nil {
+			unknown = b.seekUnknown(call)
+			defer unknown()
+		}
 		result, reason = b.fates.Send(call, max(leastFleetBytes, b.limits.Current().KeepBytes/4), func() string { return b.storePart(&call.Part) })
 	case call.Op == wire.FleetCancel:
 		result, reason = b.fates.Cancel(call)
@@ -53,11 +58,24 @@ func (b *Broker) fleetRequest(out *[]byte) {
 	}
 	b.entry.Fold(uint64(result), uint64(call.At))
 	if out != nil {
-		*out = b.answerFleet(*out, call, result, reason)
+		*out = b.answerFleet(*out, call, result, reason, unknown)
 	}
 }
 
-func (b *Broker) answerFleet(dst []byte, call fates.Call, result wire.Result, reason string) []byte {
+// A part with so many recipients is worth waking another core.
+const leastSoughtBeside = 256
+
+// seekUnknown begins to look for a part's recipients that follow no such topic, for the sender's warning. That takes half as
+// long as storing the part, which changes no hold, so the two run together. The result must be called before the next command.
+func (b *Broker) seekUnknown(call fates.Call) (result func() []byte) {
+	result = sync.OnceValue(func() []byte { return b.topicLog.Register().Unknown(&call.Part, call.Keys).Data() })
+	if call.Part.Count >= leastSoughtBeside {
+		go result()
+	}
+	return result
+}
+
+func (b *Broker) answerFleet(dst []byte, call fates.Call, result wire.Result, reason string, unknown func() []byte) []byte {
 	if call.List != 0 && len(dst) > mostPageBytes {
 		result = wire.RetryLater
 	}
@@ -66,7 +84,7 @@ func (b *Broker) answerFleet(dst []byte, call fates.Call, result wire.Result, re
 		a.Data = append(a.Data, "; if it was sent in the time that a salvage has lost, gateways may have had it"...)
 	}
 	if a.Result == wire.OK && call.Op == wire.FleetSend && len(dst) <= mostPageBytes {
-		a.Data = b.topicLog.Register().Unknown(&call.Part, call.Keys).Data()
+		a.Data = unknown()
 	}
 	return a.Append(dst)
 }
@@ -217,7 +235,7 @@ func (b *Broker) peekFleet(dst []byte) []byte {
 	}
 	call, wellFormed := fleetCall(b.entry)
 	if b.entry.Command.Kind == wire.KindFleet && wellFormed && call.Op == wire.FleetStatus && b.table.Frozen() && b.fates.Has(call.ID) && !b.revocations.SenderMayBeRevoked() {
-		return b.answerFleet(dst, call, wire.OK, "")
+		return b.answerFleet(dst, call, wire.OK, "", nil)
 	}
 	return (&wire.FleetAnswer{Token: call.Token, Result: wire.RetryLater}).Append(dst)
 }
