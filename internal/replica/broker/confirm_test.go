@@ -221,26 +221,3 @@ func TestABroadcastAllocatesNothingForEachRecipient(t *testing.T) {
 		t.Errorf("%v allocations for %d recipients, or they have not all confirmed", allocations, recipients)
 	}
 }
-
-func TestAPartsWarningGoesByTheHoldsAtItsPlaceInTheEntry(t *testing.T) {
-	p, names := newSizedPrimary(wire.LatestFormat, DefaultLimits(), Growth{}), meterNames(2*leastSoughtBeside)
-	follow := func(names []string) []byte {
-		var followers []Follower
-		for _, name := range names {
-			followers = append(followers, Follower{Name: name, Issued: 1, Prefixes: []string{"commands/" + name + "/"}})
-		}
-		return AppendFollow(nil, 0, RegisterMark{}, followers)
-	}
-	answers := p.commitEntry(slices.Concat(follow(names[3:]), p.partsFor(t, "a", names, 1), follow(names[1:3]), p.partsFor(t, "b", names, 1), follow(names[:1]))).Answers
-	for _, unknown := range [][]string{names[:3], names[:1]} {
-		var want wire.UnknownRecipients
-		for _, name := range unknown {
-			want.Add(1, name)
-		}
-		var a wire.FleetAnswer
-		frame, rest, _ := wire.NextAnswer(answers)
-		if answers = rest; a.Decode(frame.Body()) != nil || !bytes.Equal(a.Data, want.Data()) {
-			t.Errorf("the warning is %q, want one of %v", a.Data, unknown)
-		}
-	}
-}

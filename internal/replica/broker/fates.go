@@ -3,7 +3,6 @@ package broker
 import (
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"corvale.example/harrowgate/internal/base/flat"
@@ -40,16 +39,12 @@ func (b *Broker) fleetRequest(out *[]byte) {
 	b.fates.Advance(b.ExpiryClock(), call.At)
 	b.verdict.needed = b.verdict.needed || call.Op == wire.FleetSend
 	result, reason := wire.OK, ""
-	var unknown func() []byte
 	switch {
 	case b.revocations.SenderMayBeRevoked():
 		result = wire.RetryLater
 	case call.Op == wire.FleetSend:
 		b.writers.sample(b.entry, b)
-		if call.Keys = b.ahead.keysOfPart(); out != nil {
-			unknown = b.seekUnknown(call)
-			defer unknown()
-		}
+		call.Keys = b.ahead.keysOfPart()
 		result, reason = b.fates.Send(call, max(leastFleetBytes, b.limits.Current().KeepBytes/4), func() string { return b.storePart(&call.Part) })
 	case call.Op == wire.FleetCancel:
 		result, reason = b.fates.Cancel(call)
@@ -58,24 +53,11 @@ func (b *Broker) fleetRequest(out *[]byte) {
 	}
 	b.entry.Fold(uint64(result), uint64(call.At))
 	if out != nil {
-		*out = b.answerFleet(*out, call, result, reason, unknown)
+		*out = b.answerFleet(*out, call, result, reason)
 	}
 }
 
-// A part with so many recipients is worth waking another core.
-const leastSoughtBeside = 256
-
-// seekUnknown begins to look for a part's recipients that follow no such topic, for the sender's warning. That takes half as
-// long as storing the part, which changes no hold, so the two run together. The result must be called before the next command.
-func (b *Broker) seekUnknown(call fates.Call) (result func() []byte) {
-	result = sync.OnceValue(func() []byte { return b.topicLog.Register().Unknown(&call.Part, call.Keys).Data() })
-	if call.Part.Count >= leastSoughtBeside {
-		go result()
-	}
-	return result
-}
-
-func (b *Broker) answerFleet(dst []byte, call fates.Call, result wire.Result, reason string, unknown func() []byte) []byte {
+func (b *Broker) answerFleet(dst []byte, call fates.Call, result wire.Result, reason string) []byte {
 	if call.List != 0 && len(dst) > mostPageBytes {
 		result = wire.RetryLater
 	}
@@ -84,7 +66,7 @@ func (b *Broker) answerFleet(dst []byte, call fates.Call, result wire.Result, re
 		a.Data = append(a.Data, "; if it was sent in the time that a salvage has lost, gateways may have had it"...)
 	}
 	if a.Result == wire.OK && call.Op == wire.FleetSend && len(dst) <= mostPageBytes {
-		a.Data = unknown()
+		a.Data = b.topicLog.Register().Unknown(&call.Part, call.Keys).Data()
 	}
 	return a.Append(dst)
 }
@@ -235,7 +217,7 @@ func (b *Broker) peekFleet(dst []byte) []byte {
 	}
 	call, wellFormed := fleetCall(b.entry)
 	if b.entry.Command.Kind == wire.KindFleet && wellFormed && call.Op == wire.FleetStatus && b.table.Frozen() && b.fates.Has(call.ID) && !b.revocations.SenderMayBeRevoked() {
-		return b.answerFleet(dst, call, wire.OK, "", nil)
+		return b.answerFleet(dst, call, wire.OK, "")
 	}
 	return (&wire.FleetAnswer{Token: call.Token, Result: wire.RetryLater}).Append(dst)
 }
