@@ -83,6 +83,20 @@ Its gain is in the last row. A barrier at an idle primary waits for no disk, and
 | A slack from the permits' usual trip | The first permit may be late, and the waits were as long. |
 | Letting 40 ms of replies wait for a full interface, and not 10 | No quicker through `bench/packets/run.sh 50000`, and other writes were slower. One run each. Reverted. |
 
+## On thirty machines
+
+`ordered` ran once with each build, on a set that was quicker than the first.
+
+| | half have heard, s after the send | 99% | 99%, after their commits | other writes' p99 in the worst 10 s, ms |
+|---|---|---|---|---|
+| 0.7.0 | 4.4 | 9.0 | 3.6 | 217 |
+| `4bebfc37` | 3.3 | **6.6** | **4.5** | **283 to 311** |
+
+Both targets are missed, and other writes wait longer than with 0.7.0. The edges were even: nearly all woke 5,000 to 12,000 a second in the first three seconds.
+**The rule is now the limit.** Group 0's lane was only 50 to 64% busy. While the parts were stored, the edges' rates together fell from 252,000 to 210,000, and then grew by only a quarter in each second.
+They peaked at 644,000 in the sixth second, when most wake-ups were needless. The edges then sent two million datagrams a second and dropped 7,800, which is the likely cause of the other writes' wait.
+Storing parts more evenly, and a bound on the needless wake-ups' rate, are the next things to try. Neither was tried.
+
 ## What stands in the way
 
 - **The needless wake-ups are only put off.** In a broadcast of over 3 s they take half of the rate again, and the total stays 11 datagrams. Only word from the log, or the short exchange, ends them.
