@@ -12,7 +12,7 @@ func (n *Node) enter(e *Edge, b *wire.Batch) grant.Batch {
 	if e.share == nil {
 		e.share = n.term.grants.Add()
 	}
-	n.term.grants.Groups, n.term.grants.Hesitation = n.sharing, n.health.Hesitation()
+	n.term.grants.Groups, n.term.grants.Hesitation, n.term.grants.DiskQueue = n.sharing, n.health.Hesitation(), n.health.DiskQueue()
 	e.noteCopies(n.host.Now(), b)
 	return e.share.Enter(n.host.Now(), len(b.Commands), time.Duration(b.Waited)*time.Millisecond)
 }

@@ -143,3 +143,26 @@ func TestReplicasThatReturnFetchLittleFromAStraggler(t *testing.T) {
 		})
 	}
 }
+
+// More bytes would only stand in front of the disks, and priority commands behind them.
+func TestPausesLengthenNoQueueInFrontOfFullDisks(t *testing.T) {
+	t.Parallel()
+	const pause = 60 * ms
+	const slowDisk = "[[event]]\nat = 3\naction = \"slow_disk\"\ntarget = %q\nrate = 25e6\nlength = inf\n"
+	for name, events := range map[string]string{
+		"every disk":        fmt.Sprintf(slowDisk, "all") + withheld(3, "all", 0.8, 5*pause),
+		"a needed backup's": twoDead + fmt.Sprintf(slowDisk, "backup1") + withheld(3, "all", 0.8, 5*pause),
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := busyHost{events: events}.run(t, 13)
+			controls := &r.Groups[1]
+			waits := slices.Sorted(slices.Values(slices.Concat(controls.waits[7:12]...)))
+			if p90 := waits[len(waits)*9/10]; p90 > controls.Usual+4*pause {
+				t.Errorf("priority commands had a p90 of %v:\n%s", p90, printed(r))
+			}
+			if _, share := r.Overload(); share < 0.7 {
+				t.Errorf("disks that pause for a fifth of the time carried %.0f%% of their rate", 100*share)
+			}
+		})
+	}
+}

@@ -49,6 +49,8 @@ const (
 	// A process that is kept from running makes trips long without any queue, and the pipeline must hold what arrives meanwhile.
 	// An entry is handed on several times, and waits for the sync before its own, so it may meet pausesInTrip pauses. Those count up to mostPausing.
 	pausesInTrip, mostPausing = 3, 150 * time.Millisecond
+	// A disk's queue beyond Slack/2 takes diskQueueWeight times as much off that allowance, so none is left at 24 ms.
+	diskQueueWeight = 8
 
 	// The primary takes about one small batch in each batchEvery, from all edges together.
 	batchEvery = 200 * time.Microsecond
@@ -92,6 +94,8 @@ type Controller struct {
 	Groups int
 	// Hesitation is how long the pauses are of the processes that an entry must pass.
 	Hesitation time.Duration
+	// DiskQueue is how long a write takes for its bytes, at the fullest disk that an entry must pass.
+	DiskQueue time.Duration
 
 	shares []*Share
 	empty  time.Duration // a trip through the empty pipeline; 0 at first
@@ -172,7 +176,12 @@ func (c *Controller) Passed(now, trip time.Duration) {
 // wanted returns the trip that is aimed for. A pipeline that takes over Slack/2 even when empty crosses
 // sites or slow disks. Its usual trip can be twice its quickest with no queue at all, so it gets more slack.
 func (c *Controller) wanted() time.Duration {
-	return c.empty + c.empty/4 + Slack + 2*min(max(c.empty-Slack/2, 0), Slack) + min(pausesInTrip*c.Hesitation, mostPausing)
+	return c.empty + c.empty/4 + Slack + 2*min(max(c.empty-Slack/2, 0), Slack) + c.pausing()
+}
+
+// pausing returns the allowance for pauses. It keeps the disks from running dry, so it ends as a queue forms at one.
+func (c *Controller) pausing() time.Duration {
+	return max(0, min(pausesInTrip*c.Hesitation, mostPausing)-diskQueueWeight*max(0, c.DiskQueue-Slack/2))
 }
 
 func (c *Controller) measure() {

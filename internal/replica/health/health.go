@@ -58,6 +58,7 @@ type Monitor struct {
 	milestones      milestones
 	lateTicks       average // the share of the time in which this process did not run
 	pauses, hitches average // see hesitate
+	diskLoad        average // see diskQueue
 	busy            average // the share in which it was applying entries
 	longBusy        average // likewise, over busyMemory
 	longWork        average // workRate, with the memory of longBusy
@@ -65,7 +66,7 @@ type Monitor struct {
 	workRate        average // and the work
 	order           []int   // the replicas, best first
 
-	quorumHesitation time.Duration
+	quorumHesitation, quorumDiskQueue time.Duration
 
 	history    history
 	term       term // of this replica as the primary
@@ -153,7 +154,7 @@ func (m *Monitor) observe(r *vsr.Replica, local Local) {
 	m.own = report{
 		linked: local.Linked, edges: min(local.Edges, mostEdges), lossy: local.Lossy, full: local.Full, crowded: local.Crowded, disk: local.Disk, starved: m.starved(before.Rest), keepsUp: m.InStep(m.self) && r.Sight(m.self).Head >= m.outlook.Commit,
 		readers: local.Readers, succession: m.succession(), firstLaggard: m.firstLaggard(), linkQueue: m.linkQueue(), busy: float64(max(m.busy, m.longBusy)),
-		hesitation: m.hesitate(&before), straggler: -1,
+		hesitation: m.hesitate(&before), diskQueue: m.diskQueue(&before), straggler: -1,
 	}
 	m.logRate.add(float64(m.outlook.AppliedBytes-before.AppliedBytes)/m.elapsed.Seconds(), m.elapsed, slowly)
 	work := m.outlook.AppliedBytes - before.AppliedBytes + numberWork*(m.outlook.AppliedNumbers-before.AppliedNumbers)
@@ -170,7 +171,7 @@ func (m *Monitor) observe(r *vsr.Replica, local Local) {
 		p.path.observe(m.now, &p.Sight)
 	}
 	if m.leading() {
-		m.quorumHesitation, m.own.straggler = m.watchQuorum()
+		m.quorumHesitation, m.quorumDiskQueue, m.own.straggler = m.watchQuorum()
 	}
 	m.replicas[m.self].report = m.own
 	m.compareReach()
@@ -195,7 +196,7 @@ type report struct {
 	disk                  Disk
 	linkQueue             time.Duration // see link.go
 	busy                  float64       // the share of the time in which it applies entries
-	hesitation            time.Duration // see quorum.go
+	hesitation, diskQueue time.Duration // see quorum.go
 
 	// These count only from a primary.
 	rate         float64       // the work that it carries in a second
@@ -278,7 +279,7 @@ func (m *Monitor) Note() vsr.Note {
 		Flags:   [...]bool{r.full, r.linked, r.starved},
 		Numbers: [...]uint64{uint64(r.readers), uint64(r.rate), uint64(r.wait), packed},
 
-		LinkQueue: r.linkQueue, Applying: time.Duration(r.busy * float64(time.Second)),
+		LinkQueue: r.linkQueue, DiskQueue: r.diskQueue, Applying: time.Duration(r.busy * float64(time.Second)),
 	}
 }
 
@@ -299,7 +300,7 @@ func readNote(n vsr.Note) report {
 		readers: int(n.Numbers[0]), rate: float64(n.Numbers[1]), wait: time.Duration(n.Numbers[2]),
 		succession: n.Numbers[3] >> 8, firstLaggard: int(n.Numbers[3]&15) - 1, keepsUp: n.Numbers[3]&(1<<7) != 0,
 		crowded: n.Numbers[3]&(1<<6) != 0, lossy: n.Numbers[3]&(1<<5) != 0, disk: unpackDisk(n.Numbers[3]),
-		edges: int(n.Numbers[3] >> edgesShift & mostEdges), linkQueue: n.LinkQueue, busy: n.Applying.Seconds(),
+		edges: int(n.Numbers[3] >> edgesShift & mostEdges), linkQueue: n.LinkQueue, diskQueue: n.DiskQueue, busy: n.Applying.Seconds(),
 		hesitation: time.Duration(n.Numbers[3]>>hesitationShift&mostHesitation) * hesitationUnit, straggler: int(n.Numbers[3]>>stragglerShift&15) - 1,
 	}
 }

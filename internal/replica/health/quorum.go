@@ -28,17 +28,29 @@ func (m *Monitor) hesitate(before *vsr.Outlook) time.Duration {
 		late = 0
 	}
 	m.pauses.add(float64(late), m.elapsed, slowly)
-	squares := min(m.outlook.Hitches-before.Hitches, longestTick.Seconds()*longestTick.Seconds())
-	m.hitches.add(squares/m.elapsed.Seconds()*float64(time.Second), m.elapsed, slowly)
+	m.addSquares(&m.hitches, m.outlook.Hitches-before.Hitches)
 	return time.Duration(max(m.pauses, m.hitches))
+}
+
+// diskQueue likewise returns what the write to the log into which a random moment falls takes for its bytes.
+// It is next to nothing while the disk has time to spare, and grows with the queue once it has none.
+func (m *Monitor) diskQueue(before *vsr.Outlook) time.Duration {
+	m.addSquares(&m.diskLoad, m.outlook.DiskLoad-before.DiskLoad)
+	return time.Duration(m.diskLoad)
+}
+
+// addSquares takes the summed squares of the seconds of the spans that have ended in this tick.
+func (m *Monitor) addSquares(length *average, squares float64) {
+	squares = min(squares, longestTick.Seconds()*longestTick.Seconds())
+	length.add(squares/m.elapsed.Seconds()*float64(time.Second), m.elapsed, slowly)
 }
 
 func (r *report) hesitatesMore(other *report) bool {
 	return r.hesitation >= max(noticeablePause, hesitantFactor*other.hesitation)
 }
 
-// watchQuorum finds how much the replicas hesitate that commits wait for, and which of them straggles, or -1.
-func (m *Monitor) watchQuorum() (hesitation time.Duration, straggler int) {
+// watchQuorum finds how much the replicas hesitate that commits wait for, the longest queue at their disks, and which of them straggles, or -1.
+func (m *Monitor) watchQuorum() (hesitation, diskQueue time.Duration, straggler int) {
 	order := make([]int, 0, vsr.MaxReplicas)
 	for i := range m.replicas {
 		p := &m.replicas[i]
@@ -50,9 +62,9 @@ func (m *Monitor) watchQuorum() (hesitation time.Duration, straggler int) {
 	own := time.Duration(m.pauses) // its disk matters only if that is in the quorum
 	for _, i := range order {
 		if i == m.self {
-			own = m.own.hesitation
+			own, diskQueue = m.own.hesitation, max(diskQueue, m.own.diskQueue)
 		} else {
-			hesitation = max(hesitation, m.replicas[i].hesitation)
+			hesitation, diskQueue = max(hesitation, m.replicas[i].hesitation), max(diskQueue, m.replicas[i].diskQueue)
 		}
 	}
 	straggler = order[len(order)-1]
@@ -62,7 +74,7 @@ func (m *Monitor) watchQuorum() (hesitation time.Duration, straggler int) {
 	if alone || last.delay < straggleFactor*next.delay+average(last.path.least+noticeableQueue) {
 		straggler = -1
 	}
-	return own + hesitation, straggler
+	return own + hesitation, diskQueue, straggler
 }
 
 // steadier reports whether a backup hesitates much less than this replica.
@@ -80,3 +92,6 @@ func (m *Monitor) steadierBackup() int {
 
 // Hesitation returns, at a primary, the length of the pauses in which it and the backups that it waits for are kept from running.
 func (m *Monitor) Hesitation() time.Duration { return m.quorumHesitation }
+
+// DiskQueue returns, at a primary, how long a write takes for its bytes at the fullest disk that commits wait for.
+func (m *Monitor) DiskQueue() time.Duration { return m.quorumDiskQueue }

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 var update = flag.Bool("update", false, "rewrite the golden file")
@@ -63,7 +64,10 @@ func samplesOf7() []Message {
 
 // samplesOf8 have what version 8 adds.
 func samplesOf8() []Message {
-	return []Message{&Contradiction{Seen: 1, View: 2}, &Heeded{}, &Beat{Boot: 1, Working: true, Workers: 6}, &Beat{Boot: 1, Hears: 6}}
+	return []Message{
+		&Contradiction{Seen: 1, View: 2}, &Heeded{}, &Beat{Boot: 1, Working: true, Workers: 6}, &Beat{Boot: 1, Hears: 6},
+		&Beat{Boot: 1, Working: true, Note: Note{DiskQueue: 127 * time.Millisecond}},
+	}
 }
 
 func flat(m Message) []byte { return bytes.Join(Encode(m, MessageVersion), nil) }

@@ -46,6 +46,8 @@ type Note struct {
 	LinkQueue time.Duration
 	// Applying is for how much of each second the sender has lately been applying entries.
 	Applying time.Duration
+	// DiskQueue is how long the sender's writes to its log have lately taken because of their size.
+	DiskQueue time.Duration
 	// Vouches is a hash of the name of the archive's next volume, once the sender has read its head from the store.
 	Vouches uint64
 }
@@ -120,6 +122,7 @@ type Outlook struct {
 	Checkpointing                bool
 	Applying                     time.Duration // in all, for how long this run has had entries on its apply lane
 	Hitches                      float64       // likewise the squares of the seconds by which writes to its log took longer than the disk needed
+	DiskLoad                     float64       // and of the seconds that the disk needed for their bytes
 	Rest                         time.Duration // how far apart its ticks may be while it rests, or else 0
 
 	// These are set at a primary. Unanswered is the age of its oldest entry that is not yet
@@ -136,7 +139,7 @@ func (r *Replica) Outlook() Outlook {
 	o := Outlook{
 		View: r.meta.View, Primary: -1, Head: max(r.log.head().Op, r.backup.head), Commit: max(r.commit, r.backup.commit),
 		Applied: a.finished, AppliedBytes: a.bytes, AppliedNumbers: a.numbers, Mending: r.repair.from != 0,
-		Checkpointing: r.saver.busy, Applying: a.busyTime(r.now), Hitches: r.writer.hitches.squares,
+		Checkpointing: r.saver.busy, Applying: a.busyTime(r.now), Hitches: r.writer.hitches.squares, DiskLoad: r.writer.hitches.loadSquares,
 	}
 	if r.pulse.rest.resting {
 		o.Rest = min(r.cfg.restingBeat(), r.cfg.Scrub)

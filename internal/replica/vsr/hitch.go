@@ -15,6 +15,7 @@ type hitches struct {
 	bytesRate, writeRate float64 // the highest of any one write, in a second
 	at                   time.Duration
 	squares              float64 // the sum, in seconds
+	loadSquares          float64 // likewise of the time that each write took for its size, beyond the quickest
 }
 
 func (h *hitches) add(now, took time.Duration, entries []Entry) {
@@ -25,5 +26,6 @@ func (h *hitches) add(now, took time.Duration, entries []Entry) {
 	seconds, kept := max(took, 1).Seconds(), float64(bestMemory)/float64(bestMemory+now-h.at)
 	h.bytesRate, h.writeRate, h.at = max(kept*h.bytesRate, size/seconds), max(kept*h.writeRate, 1/seconds), now
 	hitch := max(0, seconds-max(size/h.bytesRate, 1/h.writeRate)-usualHitch.Seconds())
-	h.squares += hitch * hitch
+	load := max(0, size/h.bytesRate-1/h.writeRate)
+	h.squares, h.loadSquares = h.squares+hitch*hitch, h.loadSquares+load*load
 }

@@ -29,6 +29,8 @@ var siteUnitBugs = map[bug][]string{
 		"replica/vsr", "TestACheckpointsSourceIsGivenUp"),
 	{"hosts: pauses are taken for a queue", "internal/replica/grant/grant.go", "pausesInTrip, mostPausing = 3,", "pausesInTrip, mostPausing = 0,"}: unitTest(
 		"lab/speedsim", "TestPausesOfANeededBackup"),
+	{"hosts: pauses lengthen the queue at a full disk", "internal/replica/grant/grant.go", "diskQueueWeight = 8", "diskQueueWeight = 0"}: unitTest(
+		"lab/speedsim", "TestPausesLengthenNoQueueInFrontOfFullDisks"),
 	{"hosts: late syncs are no pauses", "internal/replica/health/quorum.go", "max(m.pauses, m.hitches)", "m.pauses"}: unitTest(
 		"lab/speedsim", "TestPausesOfANeededBackup"),
 	{"hosts: a backup that lags keeps a starved primary in place", healthTrial, "m.shortOf() == OfProcessor || ", ""}: unitTest(
