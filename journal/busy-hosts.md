@@ -94,7 +94,7 @@ Beside 0.7.0 on a busy machine, idle replicas took the same time. An idle edge w
 
 ## What it costs
 
-While a member of the quorum pauses, an overload's queue at the primary is up to 150 ms longer, and priority writes wait in it. Pauses under 10 ms and syncs that are under 5 ms late count for nothing.
+While a member of the quorum pauses, an overload's queue at the primary is up to 150 ms longer, and priority writes wait in it, [unless a disk is the limit](bugs/pauses-lengthened-the-queue-at-full-disks.md). Pauses under 10 ms and syncs that are under 5 ms late count for nothing.
 A primary whose disk alone is slow may hand over once for no gain. A preferred replica returns after 40 s in place of 10, if its link was full. A straggler's checkpoint can take four times as long.
 
 ## Wrong guesses
