@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -34,6 +35,9 @@ func TestABusyGatewayTakesAStreamHoweverSlowTheCluster(t *testing.T) {
 		d.write(numbered(strings.Repeat("x", 200), 16)...)
 		if w.run(time.Minute); byDatagram > most || d.dials != 2 || len(d.outcomes) < 1000 {
 			t.Errorf("with commits of %v it sent datagrams until write %d of %d, and made %d dials", commitTime, byDatagram, len(d.outcomes), d.dials)
+		}
+		if want := []string{"", wire.Bulk}; !slices.Equal(d.motives, want) {
+			t.Errorf("with commits of %v its hellos said %q, want %q", commitTime, d.motives, want)
 		}
 	}
 }
