@@ -71,7 +71,8 @@ func (c *Client) receiveDatagram(datagram []byte, shared bool) {
 	if !c.core.HasFinished() {
 		c.changed.broadcast() // otherwise reporting does it
 	}
-	if shared && len(c.conns) > 0 {
+	// Callers that one reply wakes will write together, so they had better not be spread among processors with other clients' callers.
+	if shared && (len(c.conns) > 0 || c.queued-c.callbacks > 1 && c.core.HasFinished()) {
 		c.kick()
 	} else {
 		c.pumpHere(!shared)
