@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"corvale.example/harrowgate/internal/gateway"
 	"corvale.example/harrowgate/internal/gateway/route"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -119,7 +118,7 @@ func (c *Client) tendConnections(now time.Duration) {
 			}
 		case route.Dial:
 			c.credential.learnTime(c.datagrams.Sender())
-			ctx, cancel := context.WithCancel(context.WithValue(c.edges.succession.within(context.Background()), gateway.MotiveKey{}, c.core.Motive()))
+			ctx, cancel := context.WithCancel(context.WithValue(c.edges.succession.within(context.Background()), fallbackKey{}, c.core.FallsBack()))
 			n := &connection{client: c, edge: edge, cancel: cancel}
 			c.conns = append(c.conns, n)
 			go n.dial(ctx, c.edges.transport, c.edges.addrs[edge])

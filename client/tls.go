@@ -61,6 +61,9 @@ func (t *TLSTransport) open(ctx context.Context, addr string) (*tlsConn, error) 
 	return t.shake(ctx, raw)
 }
 
+// fallbackKey finds in a dial's context whether its hello is to offer wire.Fallback.
+type fallbackKey = gateway.FallbackKey
+
 // shake makes the handshake, and closes raw if that fails.
 func (t *TLSTransport) shake(ctx context.Context, raw net.Conn) (*tlsConn, error) {
 	config := t.Config.Clone()
@@ -80,8 +83,8 @@ func (t *TLSTransport) shake(ctx context.Context, raw net.Conn) (*tlsConn, error
 	if known && s.credential != nil && certificate != nil {
 		config.NextProtos = append(config.NextProtos, s.credential.holder.Protocol(certificate, time.Now()))
 	}
-	if motive, _ := ctx.Value(gateway.MotiveKey{}).(string); motive != "" {
-		config.NextProtos = append(config.NextProtos, motive)
+	if fallsBack, _ := ctx.Value(fallbackKey{}).(bool); fallsBack {
+		config.NextProtos = append(config.NextProtos, wire.Fallback)
 	}
 	if config.ClientSessionCache == nil {
 		config.ClientSessionCache = ticketOf{&t.ticket, certificate}

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -35,9 +34,6 @@ func TestABusyGatewayTakesAStreamHoweverSlowTheCluster(t *testing.T) {
 		d.write(numbered(strings.Repeat("x", 200), 16)...)
 		if w.run(time.Minute); byDatagram > most || d.dials != 2 || len(d.outcomes) < 1000 {
 			t.Errorf("with commits of %v it sent datagrams until write %d of %d, and made %d dials", commitTime, byDatagram, len(d.outcomes), d.dials)
-		}
-		if want := []string{"", wire.Bulk}; !slices.Equal(d.motives, want) {
-			t.Errorf("with commits of %v its hellos said %q, want %q", commitTime, d.motives, want)
 		}
 	}
 }

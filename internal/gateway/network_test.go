@@ -41,12 +41,11 @@ type carrier struct {
 
 func (d *device) dial(edge int) {
 	d.dials++
-	d.motives = append(d.motives, d.core.Motive())
 	d.conn, d.conns[edge] = d.dials, d.dials
 	if d.uploadedAt == nil {
 		d.uploadedAt = map[int]time.Duration{}
 	}
-	conn, e, fallsBack := d.conn, &d.edges[edge], d.core.Motive() == wire.Fallback
+	conn, e, fallsBack := d.conn, &d.edges[edge], d.core.FallsBack()
 	d.after(d.edgeDelay+2*e.delay+d.between(d.rttMin, d.rttMax)*5/2, func() {
 		if conn != d.conns[edge] || e.dead || e.work(d.now, 2) > socketHolds {
 			return

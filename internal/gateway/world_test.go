@@ -120,7 +120,6 @@ type path struct {
 // A device is a core with its host: an outbox, a link and a timer.
 type device struct {
 	*world
-	motives        []string // of its dials
 	name           string
 	window         int
 	core           *Core

@@ -12,9 +12,6 @@ const (
 	// While the edge is behind with those it has let in, it begins strainedRate
 	// handshakes a second for each processor: a few percent of its time.
 	strainedRate = 50
-	// So many handshakes for wire.Bulk count as one. Each halves the cost of its gateway's writes,
-	// so holding them back keeps the edge behind. Anybody can claim that, so they too are paced.
-	bulkPerTurn = 8
 	// Once the oldest has waited longWait, the newest go first, and the oldest can be
 	// made to give up its place. In a long queue each client is about to try
 	// elsewhere when its turn comes, so serving them in order would finish none.
@@ -29,9 +26,7 @@ const (
 type gate struct {
 	behind   func() bool
 	interval time.Duration
-	// These are guarded by holding the gate.
-	passed time.Time // the last one that took a turn
-	bulk   uint      // handshakes for wire.Bulk so far
+	passed   time.Time // the last one; guarded by holding the gate
 
 	mu      sync.Mutex
 	held    bool
@@ -82,15 +77,10 @@ func (g *gate) enter(device string, obeys bool) bool {
 }
 
 // pace delays the holder for as long as the edge's other work should go first.
-func (g *gate) pace(bulk bool) {
+func (g *gate) pace() {
 	// On one processor the gate would otherwise always be free, and hellos would wait in the scheduler's queue, which knows no ranks.
 	if runtime.GOMAXPROCS(0) == 1 {
 		runtime.Gosched()
-	}
-	if bulk {
-		if g.bulk++; g.bulk%bulkPerTurn != 0 {
-			return
-		}
 	}
 	for g.behind() && time.Since(g.passed).Abs() < g.interval {
 		time.Sleep(time.Millisecond)

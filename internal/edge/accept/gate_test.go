@@ -15,7 +15,7 @@ func queueAt(g *gate, count int) (passed *[]int) {
 	for i := range count {
 		go func() {
 			if g.enter(fmt.Sprint("device ", i), true) {
-				g.pace(false)
+				g.pace()
 				*passed = append(*passed, i)
 				g.leave()
 			}
@@ -66,7 +66,7 @@ func TestANewcomerPassesDevicesThatDialAgainAndAgain(t *testing.T) {
 		var looped atomic.Int64
 		dial := func(device string) {
 			if g.enter(device, false) {
-				g.pace(false)
+				g.pace()
 				looped.Add(1)
 				g.leave()
 			}
@@ -79,7 +79,7 @@ func TestANewcomerPassesDevicesThatDialAgainAndAgain(t *testing.T) {
 				go func() {
 					began := time.Now()
 					if g.enter(fmt.Sprint("new ", i), true) {
-						g.pace(false)
+						g.pace()
 						longest = max(longest, time.Since(began))
 						g.leave()
 					}

@@ -91,7 +91,7 @@ func (h *handshake) begin(device string) error {
 	if h.socket != nil && hungUp(h.socket.TCPConn) {
 		return io.EOF
 	}
-	g.pace(slices.Contains(h.offered, wire.Bulk))
+	g.pace()
 	h.claim()
 	return nil
 }

@@ -8,9 +8,6 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
-	"time"
-
-	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 func TestAFinishingHandshakeDoesNotWaitBehindAStorm(t *testing.T) {
@@ -39,27 +36,6 @@ func TestAFinishingHandshakeDoesNotWaitBehindAStorm(t *testing.T) {
 			t.Errorf("it was served after %d of %d", place, len(served))
 		}
 	})
-}
-
-func TestABusyEdgeBeginsMoreHandshakesThatWouldRelieveIt(t *testing.T) {
-	const turns = 10
-	for motive, each := range map[string]int{"": 1, wire.Fallback: 1, wire.Bulk: bulkPerTurn} {
-		synctest.Test(t, func(t *testing.T) {
-			a := New(100, 100, func() bool { return true }, nil)
-			a.gate.interval, a.gate.passed = 10*time.Millisecond, time.Now()
-			begun := 0
-			for began := time.Now(); time.Since(began) < turns*a.gate.interval && begun < 1000; begun++ {
-				h := &handshake{acceptor: a, offered: []string{motive}}
-				if err := h.begin(fmt.Sprint(begun)); err != nil {
-					t.Fatal(err)
-				}
-				h.yield()
-			}
-			if begun != turns*each {
-				t.Errorf("%d hellos that offer %q began, want %d", begun, motive, turns*each)
-			}
-		})
-	}
 }
 
 func TestAHelloWhoseClientHasGoneIsNotWorkedOn(t *testing.T) {

@@ -19,8 +19,3 @@ func (r *Router) FallsBack() bool {
 	waited := r.dialer.failures > 0 || r.now < d.lossyUntil
 	return r.triesByDatagram() && r.datagramsFailing() && !otherNeed && (!waited || r.dialer.knocks.early)
 }
-
-// Relieves reports that a dial is wanted for a flow of writes that datagrams carry meanwhile, at a greater cost to the edge.
-func (r *Router) Relieves() bool {
-	return r.triesByDatagram() && !r.datagramsFailing() && r.now < r.datagrams.bulkUntil
-}

@@ -13,10 +13,6 @@ const devicePrefix = "harrowgate-device/"
 // unanswered. No edge chooses it. An edge that is dropping datagrams itself turns such a hello away.
 const Fallback = "harrowgate-fallback"
 
-// Bulk is the protocol name by which a gateway says that it dials because it is sending many datagrams, which are answered.
-// No edge chooses it. A stream would cost the edge less, so a busy one begins such handshakes more readily.
-const Bulk = "harrowgate-bulk"
-
 // Device returns the protocol name by which a client labels its hello, so that a busy edge can
 // tell it from other devices at its address before any work. No edge chooses it. It is the
 // same after a reset, and names nobody: the certificate never crosses the network in the

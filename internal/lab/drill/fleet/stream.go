@@ -23,9 +23,9 @@ import (
 // A stream is a light client's TLS connection, or its wish for one. Whatever
 // happens to it on another goroutine is passed to the clock's.
 type stream struct {
-	l      *light
-	edge   int
-	motive string
+	l         *light
+	edge      int
+	fallsBack bool
 
 	place  *list.Element      // while it waits for a socket
 	cancel context.CancelFunc // once it has one
@@ -50,7 +50,7 @@ func (l *light) tendStreams(now time.Duration) {
 		case route.HangUp, route.Release:
 			l.streamTo(edge).hangUp()
 		case route.Dial:
-			s := &stream{l: l, edge: edge, motive: l.sealed.Core.Motive()}
+			s := &stream{l: l, edge: edge, fallsBack: l.sealed.Core.FallsBack()}
 			l.streams, s.place = append(l.streams, s), l.x.queued.PushFront(s)
 			l.x.dialQueued()
 		case route.Knock: // a link carries none, for a whole client either
@@ -92,7 +92,7 @@ func (s *stream) dial() {
 	if l.dialer == nil {
 		l.dialer = shard.transport(l.id, shard.issueWhenAsked(l.id))
 	}
-	ctx, cancel := context.WithCancel(context.WithValue(context.Background(), core.MotiveKey{}, s.motive))
+	ctx, cancel := context.WithCancel(context.WithValue(context.Background(), core.FallbackKey{}, s.fallsBack))
 	s.place, s.cancel = nil, cancel
 	go func() {
 		conn, err := l.link.Dial(ctx, shard.edges[s.edge], s)
