@@ -70,6 +70,30 @@ Keeping the first stream would help only programs that dial long before they wri
 
 **With 16 bytes it lasts.** A window then fits a datagram, and nobody dials. 0.6.0 made 1,858 and 1,919 thousand writes/s, and `4cb9b6e4` 1,611 and 1,677.
 The clients took 8.4 and 8.0 µs a write against 9.7 and 9.2, and the primary's apply lane 373 and 352 ns against 429 and 410. The readers' waits made no difference.
+The clients' part came from [serving replies on the shared poller](few-processors.md#w1-and-w2), probably because the sixteen callers that one reply wakes were then spread among processors. Such a reply has its own goroutine again.
+
+## The result
+
+The new build has both cures, and the other changes up to `1bc4c382`. **The host was busy in the first two rounds,** in which the machine's processors waited 126 s for it. The third was calm.
+
+| thousand writes/s | 0.7.0 | new | new, with one more change | dragonboat |
+|---|---|---|---|---|
+| W1 | 230, 228, 254 | 265, 236, 272 | zeros ahead: 260, 266, 273 | 201, 124, 244 |
+| its servers' µs a write | 48.3, 45.9, 42.1 | 39.5, 44.0, 39.1 | 41.0, 40.9, 39.0 | 61, 70, 54 |
+| W2 | 963, 965, 1,050 | 1,087, 763, 1,110 | a hello for bulk: 798, 848, 1,203 | 301, 345, 365 |
+| W2 on 100,000 topics | | 884, 1,105, 1,092 | the same: 1,092, 1,023, 1,105 | |
+| its p99, ms | | 71, 49, 47 | 49, 50, 46 | |
+| W2 with 16 bytes | 1,435, 1,260, 1,649 | 1,263, 1,677, 1,773 | **a reply's own goroutine: 1,791, 1,854, 1,849** | |
+| its clients' µs a write | 10.3, 10.8, 9.1 | 10.9, 9.0, 8.7 | **8.1, 7.6, 8.0** | |
+| one writer: servers' µs a write | 2,804, 2,632, 2,801 | 2,158, 1,851, 2,078 | | |
+
+Only the reply's own goroutine was kept. **Both aims are missed:** in the calm round W1 was 1.1 times dragonboat's, and W2 3.0 times.
+
+- **A hello for bulk** said that its gateway floods the edge with datagrams, and a busy edge began eight such handshakes in the place of one. It won four pairs of six, which does not justify a new signal. It was committed and reverted.
+- **Zeros ahead** of appends of up to 256 KiB took a sync from 0.78 ms to 0.68 in the calm round. The rate did not move, and the log is written twice.
+
+These ran once. 500,000 meters at 200,000 writes/s cost the servers 39.5 µs a write against 43.5, at a p99 of 10.9 ms against 11.6.
+A Python client's medians were 671, 10,456 and 663 writes/s with one in flight, many, and 256 KiB, against 619, 9,585 and 782. The last was not traced.
 
 ## What stands in the way
 
@@ -82,7 +106,8 @@ The clients took 8.4 and 8.0 µs a write against 9.7 and 9.2, and the primary's 
 
 - **Both aims lie beyond the machine at today's cost for a write,** and half of that cost is the clients'. Apart from waking threads, no function takes 5% of any process.
 - **W1's syncs** cost 12%, by the logs in memory.
-- **W2 falls after about 8 GB,** to 300,000 writes/s in a run of 9 s. The disk itself took 3.2 to 4.9 GB/s from five writers for 8 s, but those overwrite 5 GB. So it is not its bandwidth, as was thought.
+- **W2 falls after about 8 GB,** to 300,000 writes/s in a run of 9 s. The disk itself took 3.2 to 4.9 GB/s from five writers for 8 s, but those overwrite 5 GB. Five `dd` into new files made 1.2 to 1.4 GB/s for 8 GB, and then 0.3 to 0.5. So the limit is this disk's rate for new blocks.
+  With `-max-log-bytes 300000000`, so that segments are recycled, W2 held 1,132,000 writes/s for 9 s, at a p99 of 46 ms.
 
 ## Wrong guesses
 
