@@ -1,6 +1,7 @@
 package speedsim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -30,14 +31,25 @@ rate = 2e6
 length = 10
 `
 
-func TestGatewaysLeaveAnEdgeThatLags(t *testing.T) {
+func expectThinEdgeLeft(t *testing.T, text string) {
+	t.Helper()
 	slow.Skip(t)
 	t.Parallel()
-	r := run(t, thinEdge, Options{Edges: 6})
+	r := run(t, text, Options{Edges: 6})
 	if len(r.Changes) != 2 {
 		t.Fatalf("no edge's link was capped:\n%s", printed(r))
 	}
 	if worst, _ := r.Worst(&r.Groups[0]); worst > 4*time.Second {
 		t.Errorf("meters had a p99 of %v:\n%s", worst, printed(r))
 	}
+}
+
+func TestGatewaysLeaveAnEdgeThatLags(t *testing.T) {
+	expectThinEdgeLeft(t, thinEdge)
+}
+
+// The rate is the same, but a gateway's next write is due before its last is answered.
+func TestGatewaysThatWriteOftenLeaveAnEdgeThatLags(t *testing.T) {
+	often := strings.NewReplacer("count = 200000", "count = 25000", "interval = 2", "interval = 0.25")
+	expectThinEdgeLeft(t, often.Replace(thinEdge))
 }
