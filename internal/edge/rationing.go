@@ -13,8 +13,6 @@ const (
 	windowTime = 500 * time.Millisecond
 	// An edge that lags passes on the gateways of a cohort whose next write has waited for passOnAfter.
 	passOnAfter = 50 * time.Millisecond
-	// A gateway that has come back keeps its window open for passOnEvery.
-	passOnEvery = time.Second
 )
 
 // rationing is a Core's part in a ration.Ration.
@@ -67,14 +65,9 @@ func (c *Core) ignores(now time.Duration, conn *Conn, r *Request) bool {
 }
 
 // passesOn reports whether a gateway should be left to time out and try its next edge. If it were told that its write is held, it would stay.
-// It moves only in silence, so it is ignored until its earlier writes have been answered. One that comes back then has found no better edge, and is served.
+// One that comes back has found no better edge, and is served.
 func (c *Core) passesOn(now time.Duration, cred *credential, co *cohort) bool {
-	switch f := &cred.flow; {
-	case !c.Uplink.Lags():
-		return false
-	case f.ignoredSince != 0:
-		return cred.pending > 0
-	case cred.pending > 0 && f.ignoredAt != 0 && now-f.ignoredAt < passOnEvery:
+	if !c.Uplink.Lags() || cred.pending > 0 || cred.flow.ignoredSince != 0 {
 		return false
 	}
 	next := co.flows.first()

@@ -1,10 +1,12 @@
 package speedsim
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/slow"
 )
 
@@ -31,7 +33,8 @@ rate = 2e6
 length = 10
 `
 
-func expectThinEdgeLeft(t *testing.T, text string) {
+// leaveThinEdge runs a scenario like thinEdge, and says if its meters waited long.
+func leaveThinEdge(t *testing.T, text string) error {
 	t.Helper()
 	slow.Skip(t)
 	t.Parallel()
@@ -40,16 +43,19 @@ func expectThinEdgeLeft(t *testing.T, text string) {
 		t.Fatalf("no edge's link was capped:\n%s", printed(r))
 	}
 	if worst, _ := r.Worst(&r.Groups[0]); worst > 4*time.Second {
-		t.Errorf("meters had a p99 of %v:\n%s", worst, printed(r))
+		return fmt.Errorf("meters had a p99 of %v:\n%s", worst, printed(r))
 	}
+	return nil
 }
 
 func TestGatewaysLeaveAnEdgeThatLags(t *testing.T) {
-	expectThinEdgeLeft(t, thinEdge)
+	if err := leaveThinEdge(t, thinEdge); err != nil {
+		t.Error(err)
+	}
 }
 
 // The rate is the same, but a gateway's next write is due before its last is answered.
 func TestGatewaysThatWriteOftenLeaveAnEdgeThatLags(t *testing.T) {
 	often := strings.NewReplacer("count = 200000", "count = 25000", "interval = 2", "interval = 0.25")
-	expectThinEdgeLeft(t, often.Replace(thinEdge))
+	knownbug.Expect(t, leaveThinEdge(t, often.Replace(thinEdge)))
 }

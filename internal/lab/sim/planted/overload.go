@@ -28,7 +28,7 @@ var overloadBugs = map[bug][]string{
 		"lab/speedsim", "TestGatewaysLeaveAnEdgeThatLags"),
 	{"overload: an edge lags that only waits for the cluster", "internal/replica/grant/lag.go", " && other.recent > s.recent", ""}: unitTest(
 		"replica/grant", "TestNoEdgeLags"),
-	{"overload: a gateway without another edge is ignored for good", "internal/edge/rationing.go", "return cred.pending > 0\n", "return true\n"}: unitTest(
+	{"overload: a gateway without another edge is ignored for good", "internal/edge/rationing.go", " || cred.flow.ignoredSince != 0 {", " {"}: unitTest(
 		"edge/datagrams", "TestAnEdgeThatLags"),
 	{"turns: a lost edge is awaited for half a minute", "internal/replica/gathering.go", "now < t.at+turnPatience", "now < t.at+turnPatience<<12"}: unitTest(
 		"lab/speedsim", "TestALostEdge"),
