@@ -25,3 +25,14 @@ A full pipeline cannot give that sign, since it is shared evenly. The grant tell
 
 In the simulator of speed, with ten edges and 105,000 writes a second, one edge's link was capped at 2 MB/s for 15 s. The p99 of the worst 10 s went from 10,898 ms to 571. With six edges, each of which has more to give up, it went from 7,852 to 2,416.
 What is left there is the queue that had formed before the edge was told. Priority commands at that edge still wait, for about 0.8 s, since they are never ignored.
+
+On real processes the change ran in turn with the commit before it, on an idle machine of 32 cores. That was `drill bench/scenarios/slow-edge.toml --scale 0.4 --edges 4`, cut to 22 s, with the edge running for only 1 ms in each 100. Every audit passed.
+
+| the worst 10 s | before | after |
+|---|---|---|
+| live gateways' p99, s | 3.38, 2.33, 2.33 | 2.23, 2.00, 2.10 |
+| their longest wait, s | 4.7, 7.6, 6.8 | 3.4, 3.2, 3.4 |
+| priority commands' p99, ms | 332, 311, 307 | 340, 311, 315 |
+| their longest wait, s | 1.1, 0.6, 0.6 | 2.4, 0.9, 1.5 |
+
+**That is a small gain,** and priority commands' longest wait is worse. In all six runs the drill was 5 to 7 s behind its schedule at p99, which is about what its first dials take. We think that so starved an edge needs seconds for the queue that formed before it was told, but did not trace that.

@@ -66,6 +66,32 @@ Each row below adds to the one before. They ran in this order, three times, on t
 
 The longer read ended near a restart, so all but the last row have the repeated reading in them.
 
+## Together
+
+`0becfe66` ran in turn with 0.6.0 on an idle machine of 32 cores, by `bench/ways/run.sh files`. The host withheld about 1.7 cores in its first round, which is therefore in brackets.
+
+| ms | `9cc0fc74` | `0becfe66` |
+|---|---|---|
+| `consume` of 50,000 records | 133, 130, 110 | (116), 95, 105 |
+| 1,000 of 256 KiB | 426, 367, 359 | (445), **404, 402** |
+| 2,000,000 | 902, 780, 699 | (698), 764, 720 |
+| with `--json` | 2,424, 2,215, 2,043 | (1,522), 1,658, 1,462 |
+| with `--name` | 954, 860, 890 | (823), 930, 848 |
+| in four shares | 1,743, 1,178, 1,384 | (1,163), 1,270, 1,168 |
+| by `curl` | 2,458, 2,204, 2,470 | (2,143), 2,255, 2,235 |
+| `publish --parallel 256` | 4,429, 4,379, 3,878 | (4,080), 4,546, 4,167 |
+
+For the archive it ran side by side with `4cb9b6e4`, on eight cores each, by `go test ./test -run - -bench 'WaysOut/(190B|archived)' -benchtime 1x`.
+
+| thousand records/s | `4cb9b6e4` | `0becfe66` |
+|---|---|---|
+| archived: Go | (945), 1,205, 1,212 | (1,520), 1,690, 1,741 |
+| archived: `consume` | (873), 1,212, 1,144 | (1,361), 1,464, 1,518 |
+| archived: `--json` | (716), 880, 823 | (750), 986, 1,019 |
+| local: Go | (3,016), 3,265, 3,522 | (2,945), 3,639, 3,687 |
+| local: `consume` | (2,457), 3,031, 3,050 | (2,498), **2,879, 2,852** |
+| local: `--json` | (783), 1,044, 1,114 | (1,034), 1,219, 1,360 |
+
 ## What it costs
 
 - Where one connection is the limit, a consumer reads at that rate for 100 ms longer. It also reads the last stretch before a change of primary on one connection.
