@@ -33,7 +33,8 @@ func (h *hashed) add(p *part, keys []wire.Key, now uint64) {
 func (h *hashed) forget(now uint64) {
 	for len(h.parts) > 0 && (h.count > maxHashed || now >= h.parts[0].since+hashedFor) {
 		h.count -= len(h.parts[0].readers)
-		h.parts[0].readers, h.parts = nil, without(h.parts, 0)
+		h.parts[0].readers = nil
+		h.parts = without(h.parts, 0)
 	}
 }
 
