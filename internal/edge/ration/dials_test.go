@@ -1,6 +1,7 @@
 package ration
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -154,6 +155,42 @@ func TestDialsAreCutIfLossyLinksLoseFarMore(t *testing.T) {
 				t.Errorf("after %v the limit is %.0f of 400 dials a second", length, limit)
 			}
 		}
+	})
+}
+
+// A full interface leaves the links 40 to 80 segments a second, too few to show a rise beyond chance.
+func TestDialsAreCutSoonAndStayCutIfLossyLinksSendLittle(t *testing.T) {
+	const seeds = 50
+	for _, segments := range []int{1, 2} {
+		var late, lapsed int
+		for seed := range uint64(seeds) {
+			w := newDialWire()
+			w.random, w.segments, w.linkLoss = rand.New(rand.NewPCG(seed, 0)), 3, 0.05
+			w.run(30*time.Second, 0)
+			w.segments, w.linkLoss = segments, 0.2
+			if w.run(1500*time.Millisecond, 0.5) == 0 {
+				late++
+			}
+			w.run(3500*time.Millisecond, 0.5)
+			var highest float64
+			for range 100 {
+				highest = max(highest, cmp.Or(w.run(sampleEvery, 0.5), offeredDials))
+			}
+			if highest > 100 {
+				lapsed++
+			}
+		}
+		if late > seeds/5 || lapsed > seeds/10 {
+			t.Errorf("with %d segments a sample, the first cut was late in %d of %d runs, and the limit lapsed in %d", segments, late, seeds, lapsed)
+		}
+	}
+}
+
+func TestLossyGatewaysThatBeginToDialBesideLossyLinksAreAnswered(t *testing.T) {
+	eachPath(t, []float64{0.02, 0.05}, func(t *testing.T, w *dialWire, linkLoss, gatewayLoss float64) {
+		w.linkLoss = linkLoss
+		w.run(30*time.Second, 0)
+		w.mustAnswerAll(t, time.Minute, gatewayLoss)
 	})
 }
 

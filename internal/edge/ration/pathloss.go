@@ -25,6 +25,8 @@ type pathLoss struct {
 	spanBegan  time.Duration
 	shares     [spans]float64 // the oldest first
 	risen      bool
+	heavy      bool          // the repeats are a heavyLoss and riseFactor times the paths' own, perhaps by chance
+	confirmed  bool          // see confirm
 	risenUntil time.Duration // see grantedLoss
 }
 
@@ -40,13 +42,24 @@ func (l *pathLoss) take(now time.Duration, segments Packets) {
 		l.shares[spans-1] = float64(l.span.Lost+1) / float64(all) // a span may have been lucky
 		l.span, l.spanBegan = Packets{}, now
 	}
-	own := min(slices.Min(l.shares[:]), mostOwnLoss)
+	least := slices.Min(l.shares[:])
 	if now >= l.risenUntil {
-		own = max(own, grantedLoss)
+		least = max(least, grantedLoss)
 	}
-	expected := own * (l.recent.passed + l.recent.lost)
-	if l.risen = l.recent.lost > riseFactor*expected+riseDeviations*math.Sqrt(expected)+1; l.risen {
+	all := l.recent.passed + l.recent.lost
+	l.heavy = l.recent.lost > max(riseFactor*least, heavyLoss)*all+1
+	l.confirmed = l.confirmed && l.recent.lost > riseFactor*max(least, grantedLoss)*all
+	expected := min(least, mostOwnLoss) * all
+	if l.risen = l.confirmed || l.recent.lost > riseFactor*expected+riseDeviations*math.Sqrt(expected)+1; l.risen {
 		l.risenUntil = now + forgetAfter
+	}
+}
+
+// confirm says that handshakes show a heavy loss, and whether that is new. A full interface leaves the links too few segments
+// to rule chance out. So heavy repeats are a rise beside a new loss, and a heavy rise lasts until they are back near the paths' own.
+func (l *pathLoss) confirm(isNew bool) {
+	if l.heavy && (l.risen || isNew) {
+		l.risen, l.confirmed = true, true
 	}
 }
 

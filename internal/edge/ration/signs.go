@@ -23,7 +23,8 @@ const (
 	// Gateways must then repeat missedShare more than ownMissedFactor times what they did under those cuts.
 	lossyFor, ownMissedFactor = time.Minute, 1.25
 	// Handshakes that repeat handshakeLoss of their recent segments, and at least leastRepeats, show a heavy loss.
-	handshakeLoss, leastRepeats = 0.2, 5
+	// It is new for knownFor after those of about a second have repeated less than soundHandshakes.
+	handshakeLoss, leastRepeats, soundHandshakes = 0.2, 5, 0.1
 	// Links' repeats say nothing new for explainedFor after a refusal or a drop.
 	explainedFor = time.Second
 )
@@ -74,6 +75,8 @@ type signs struct {
 	// knownFor after handshakes have missed packets too. And under a limit all signs count at any rate, since few dials succeed in a heavy loss.
 	ofDials     bool
 	provedUntil time.Duration
+	handshakes  fading        // see soundHandshakes
+	newUntil    time.Duration // likewise
 
 	// The sample under way.
 	began          time.Duration
@@ -124,6 +127,9 @@ func (s *signs) tick(now time.Duration, sent, refusals uint64, usual float64, li
 	m.answers = Packets{answers.Passed - s.answers.Passed, answers.Lost - s.answers.Lost}
 	s.missed.add(m.answers, missedFading)
 	s.answers, m.missed = answers, s.missed.share() >= s.leastMissed(now)
+	if s.ofDials {
+		s.takeHandshakes(now, m.answers)
+	}
 	m.delay, m.delayKnown = s.machine.Delay()
 	m.through, m.stalled, m.risen, m.disowned = m.rate, s.links.stalled(), s.links.paths.risen, disowned
 	if m.missed {
@@ -168,10 +174,27 @@ func (s *signs) leastMissed(now time.Duration) float64 {
 	return missedShare
 }
 
+// takeHandshakes takes their segments of a sample.
+func (s *signs) takeHandshakes(now time.Duration, segments Packets) {
+	if segments != (Packets{}) {
+		s.handshakes.add(segments, riseFading)
+	}
+	if s.handshakes.share() < soundHandshakes {
+		s.newUntil = now + knownFor
+	}
+	if s.handshakesRepeat() {
+		s.links.paths.confirm(now < s.newUntil)
+	}
+}
+
+func (s *signs) handshakesRepeat() bool {
+	return s.missed.share() >= handshakeLoss && s.missed.lost >= leastRepeats
+}
+
 // handshakesSuffer reports whether those show a heavy loss, and the links agree that the gateways' own paths are not to blame.
 // In such a loss the links say little: they wait ever longer to repeat a segment, and then end.
 func (s *signs) handshakesSuffer(now time.Duration, limited bool) bool {
-	return s.missed.share() >= handshakeLoss && s.missed.lost >= leastRepeats &&
+	return s.handshakesRepeat() &&
 		(s.links.paths.risen && s.links.suffer(now) || s.links.stalled() || limited && len(s.links.hosts) == 0)
 }
 
