@@ -55,7 +55,7 @@ func (l *pathLoss) take(now time.Duration, segments Packets) {
 	}
 }
 
-// confirm says that handshakes show a heavy loss, and whether that is new. A full interface leaves the links too few segments
+// confirm says that handshakes miss packets, and whether that is new. A full interface leaves the links too few segments
 // to rule chance out. So heavy repeats are a rise beside a new loss, and a heavy rise lasts until they are back near the paths' own.
 func (l *pathLoss) confirm(isNew bool) {
 	if l.heavy && (l.risen || isNew) {

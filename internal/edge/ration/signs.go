@@ -23,8 +23,9 @@ const (
 	// Gateways must then repeat missedShare more than ownMissedFactor times what they did under those cuts.
 	lossyFor, ownMissedFactor = time.Minute, 1.25
 	// Handshakes that repeat handshakeLoss of their recent segments, and at least leastRepeats, show a heavy loss.
-	// It is new for knownFor after those of about a second have repeated less than soundHandshakes.
-	handshakeLoss, leastRepeats, soundHandshakes = 0.2, 5, 0.1
+	handshakeLoss, leastRepeats = 0.2, 5
+	// Their loss is new for knownFor after those of about a second have repeated less than soundHandshakes.
+	soundHandshakes = missedShare / 2
 	// Links' repeats say nothing new for explainedFor after a refusal or a drop.
 	explainedFor = time.Second
 )
@@ -127,9 +128,7 @@ func (s *signs) tick(now time.Duration, sent, refusals uint64, usual float64, li
 	m.answers = Packets{answers.Passed - s.answers.Passed, answers.Lost - s.answers.Lost}
 	s.missed.add(m.answers, missedFading)
 	s.answers, m.missed = answers, s.missed.share() >= s.leastMissed(now)
-	if s.ofDials {
-		s.takeHandshakes(now, m.answers)
-	}
+	doubtful := s.ofDials && s.takeHandshakes(now, m)
 	m.delay, m.delayKnown = s.machine.Delay()
 	m.through, m.stalled, m.risen, m.disowned = m.rate, s.links.stalled(), s.links.paths.risen, disowned
 	if m.missed {
@@ -152,7 +151,7 @@ func (s *signs) tick(now time.Duration, sent, refusals uint64, usual float64, li
 	if m.lag > 0 && s.lossy(now) {
 		s.lossyUntil = now + lossyFor
 	}
-	m.clean = m.loss == 0 && now > s.cleanAt
+	m.clean = m.loss == 0 && now > s.cleanAt && !doubtful
 	m.stale = s.cutAt > 0 && s.began < s.cutAt+drainLag
 	s.began, s.sent, s.ticks, s.refused = now, sent, 0, 0
 	return m, true
@@ -174,27 +173,25 @@ func (s *signs) leastMissed(now time.Duration) float64 {
 	return missedShare
 }
 
-// takeHandshakes takes their segments of a sample.
-func (s *signs) takeHandshakes(now time.Duration, segments Packets) {
-	if segments != (Packets{}) {
-		s.handshakes.add(segments, riseFading)
+// takeHandshakes reports whether those have just begun to miss packets while the links repeat segments too.
+// That alone cuts nothing, but the sample's rate is not known to be one that the interface carries.
+func (s *signs) takeHandshakes(now time.Duration, m sample) (doubtful bool) {
+	if m.answers != (Packets{}) {
+		s.handshakes.add(m.answers, riseFading)
 	}
 	if s.handshakes.share() < soundHandshakes {
 		s.newUntil = now + knownFor
 	}
-	if s.handshakesRepeat() {
+	if m.missed {
 		s.links.paths.confirm(now < s.newUntil)
 	}
-}
-
-func (s *signs) handshakesRepeat() bool {
-	return s.missed.share() >= handshakeLoss && s.missed.lost >= leastRepeats
+	return m.missed && now < s.newUntil && s.links.suffer(now)
 }
 
 // handshakesSuffer reports whether those show a heavy loss, and the links agree that the gateways' own paths are not to blame.
 // In such a loss the links say little: they wait ever longer to repeat a segment, and then end.
 func (s *signs) handshakesSuffer(now time.Duration, limited bool) bool {
-	return s.handshakesRepeat() &&
+	return s.missed.share() >= handshakeLoss && s.missed.lost >= leastRepeats &&
 		(s.links.paths.risen && s.links.suffer(now) || s.links.stalled() || limited && len(s.links.hosts) == 0)
 }
 
