@@ -9,7 +9,7 @@ With 20% and 1% it was 47% of the dials. Either loss alone did no harm, nor did 
 
 In traces the two cases differ in the links, and not in the handshakes, which repeated 30 to 60% in both. At a full interface the links lost 10 to 45%, and nothing once the cuts had worked. On the lossy paths they lost 2% throughout.
 
-**Fix.** The least that the links have lost in any of five spans of 2 s or more is the paths' own. Only a rise above it, beyond chance, confirms the handshakes. Until there has been a rise, the paths are granted 2%, since they may have turned lossy just now. `pathloss.go` has the rule.
+**Fix.** The least that the links have lost in any of five spans of 2 s or more is the paths' own. Only a rise above it, beyond chance, confirms the handshakes. Until there has been a rise, the paths are granted 2%, since they may have turned lossy just now. `pathloss.go` has the rule, which [asks less of the links if the handshakes' loss is new](a-surge-of-dials-on-lossy-paths-was-cut-late.md).
 
 `bench/overload --fleet dial --limit none --capacity 400 --steps 1:41 --loss 0.02 --fleet-loss 0.3` ran once with each version, on a busy machine. A further host with a perfect path dialled each edge ten times a second.
 
