@@ -17,7 +17,7 @@ So the first cut came late, and the rise came and went while the interface staye
 | | longest gap, s | steady gateways' p99, s | commands' p99, s | pending at the end |
 |---|---|---|---|---|
 | before | 1.9, 9.8, 9.3 | -, -, - | 17.3, -, 19.1 | 5,533, 11,246, 7,731 |
-| after | 2.3, 0.9, 1.9, 2.1 | 12.5, 6.1, 7.4, 6.6 | 6.6, 5.1, 6.4, 4.8 | 3,001, 220, 2,392, 599 |
+| after | 2.3, 0.9, 1.9, 2.1, 3.3 | 12.5, 6.1, 7.4, 6.6, 8.9 | 6.6, 5.1, 6.4, 4.8, 6.0 | 3,001, 220, 2,392, 599, 46 |
 | `4cb9b6e4` | 2.3, 11.4, 7.1 | 9.8, -, 15.3 | 6.2, -, 13.6 | 2,803, 7,668, 4,784 |
 
 These runs are few and vary widely. They show a gain, but not that the best figures of `4cb9b6e4` are back.
