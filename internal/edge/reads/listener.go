@@ -66,6 +66,7 @@ type registered struct {
 	ends            time.Duration // unless it is woken
 	due             time.Duration // when its timer is looked at, which may be sooner
 	repeatAt        time.Duration // when its wake-up is next repeated, or 0
+	reservedIn      uint64        // the flow in which it last joined the reserve
 	timer           int32         // its place in listeners.timers
 	id, sent        uint32
 	round           round // see wakeQueue.add
@@ -188,7 +189,7 @@ func (c *Core) oweWakeUp(l *registered, news wire.News, flow uint64, dials bool)
 		c.listeners.held.push(heldWakeUp{l, flow, c.now, broadcast})
 	case !broadcast || l.ahead:
 		c.queueFor(l.dials).add(flow, l, &l.round)
-	case !l.owed:
+	case !l.owed || c.reserve.isShortCut(flow, l):
 		c.reserve.add(heldWakeUp{l, flow, c.now, true})
 	}
 	l.news, l.owed = news, true

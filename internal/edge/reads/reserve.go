@@ -26,13 +26,6 @@ const (
 // longestReserve is when a wake-up of rank 1 and 2 is overdue. Two dead edges may cost a command 5 s.
 var longestReserve = [ranks - 1]time.Duration{3 * time.Second, 3500 * time.Millisecond}
 
-type reserve struct {
-	lines [ranks - 1]fifo[heldWakeUp]
-	flows map[uint64]int // how many each has there
-	count int
-	turns float64 // that its oldest are owed
-}
-
 // A source is where a listener's last wake-up had waited, until its gateway has answered that.
 type source uint8
 
@@ -55,6 +48,9 @@ func (u *uses) note(from source, needed bool) {
 // cost returns what a wake-up from the reserve takes of the rate.
 func (u *uses) cost(from source) float64 { return needlessCost + (1-needlessCost)*u[from] }
 
+// reserveShare returns how many of the reserve's oldest leave for each other wake-up.
+func (u *uses) reserveShare() float64 { return max(leastReserveShare, u[fromOldest]) }
+
 func (l *registered) rank() int {
 	if l.lead != nil {
 		return 0
@@ -63,39 +59,30 @@ func (l *registered) rank() int {
 }
 
 func (c *Core) isBroadcast(flow uint64) bool {
-	return c.reserve.flows[flow] > 0 || c.wakeQueue.length(flow) >= int(broadcastFrom*c.wakeRate.first/firstWakeRate)
-}
-
-func (r *reserve) add(h heldWakeUp) {
-	if r.flows == nil {
-		r.flows = map[uint64]int{}
-	}
-	r.lines[max(h.listener.rank(), 1)-1].push(h)
-	r.flows[h.flow]++
-	r.count++
+	return c.reserve.length(flow) > 0 || c.wakeQueue.length(flow) >= int(broadcastFrom*c.wakeRate.first/firstWakeRate)
 }
 
 func (c *Core) mayLeaveReserve(h heldWakeUp) bool {
 	return float64(c.now-h.since) >= float64(leastReserve)*(1-c.uses[fromOldest])
 }
 
-// oldestLine returns the line whose oldest is to leave first, if any may, and whether that is overdue.
-func (c *Core) oldestLine() (line *fifo[heldWakeUp], overdue bool) {
+// oldestLine returns the line of a flow whose oldest is to leave first, if any may.
+func (c *Core) oldestLine(f *reservedFlow) (line *fifo[heldWakeUp]) {
 	first := never
 	for i, longest := range longestReserve {
-		if own := &c.reserve.lines[i]; len(*own) > 0 && c.mayLeaveReserve((*own)[0]) {
+		if own := &f.lines[i]; len(*own) > 0 && c.mayLeaveReserve((*own)[0]) {
 			if due := (*own)[0].since + longest; line == nil || due < first && due <= c.now {
 				line, first = own, due
 			}
 		}
 	}
-	return line, first <= c.now
+	return line
 }
 
 // passOver follows a wake-up that was not the reserve's oldest.
 func (c *Core) passOver() {
-	share := max(leastReserveShare, c.uses[fromOldest])
-	if _, overdue := c.oldestLine(); overdue {
+	share := c.uses.reserveShare()
+	if c.reserve.isOverdue(c.now) {
 		share = ranks - 1
 	}
 	c.reserve.turns = min(c.reserve.turns+share, ranks)
@@ -104,8 +91,12 @@ func (c *Core) passOver() {
 // reserveDue returns the line and the end of it whose turn it is, or nil. An edge that has woken its own third
 // begins with the newest, which a slower edge comes to last.
 func (c *Core) reserveDue() (*fifo[heldWakeUp], source) {
-	switch line, _ := c.oldestLine(); {
-	case line == nil || c.reserve.turns >= 1:
+	f, _ := c.nextReserved()
+	if f == nil {
+		return nil, 0
+	}
+	switch line := c.oldestLine(f); {
+	case c.reserve.turns >= 1:
 		return line, fromOldest
 	case c.wakeQueue.count > 0:
 		return nil, 0
@@ -117,15 +108,7 @@ func (c *Core) reserveDue() (*fifo[heldWakeUp], source) {
 }
 
 func (c *Core) wakeFromReserve(line *fifo[heldWakeUp], from source) {
-	r, h := &c.reserve, heldWakeUp{}
-	if from == fromOldest {
-		h = line.pop()
-	} else {
-		h = line.popLast()
-	}
-	if r.flows[h.flow]--; r.flows[h.flow] == 0 {
-		delete(r.flows, h.flow)
-	}
+	r, h := &c.reserve, c.takeReserved(line, from)
 	if c.wakeFrom(from, h.listener) {
 		if c.wakeRate.credit -= c.uses.cost(from); from == fromOldest {
 			r.turns = max(0, r.turns-1)
@@ -135,7 +118,7 @@ func (c *Core) wakeFromReserve(line *fifo[heldWakeUp], from source) {
 	} else {
 		c.uses.note(from, false)
 	}
-	if r.count--; r.count == 0 {
+	if r.count == 0 {
 		*r, c.uses[fromNewest] = reserve{}, firstUses[fromNewest]
 	}
 }

@@ -144,6 +144,12 @@ func TestOtherEdgesTakeOverFromASlowOneWhichThenPutsNobodyOff(t *testing.T) {
 }
 
 func TestTwoEdgesThatFailAFewGatewaysOfALongBroadcastDelayThemByUnderFiveSeconds(t *testing.T) {
+	for _, commands := range []int{1, 2, 1000} { // among which its parts are dealt
+		t.Run(fmt.Sprint(commands), func(t *testing.T) { failAFewGateways(t, commands) })
+	}
+}
+
+func failAFewGateways(t *testing.T, commands int) {
 	r := newRegion(t, 3, 100_000, 3)
 	few := r.gateways[5000:5030]
 	for _, m := range few {
@@ -156,7 +162,7 @@ func TestTwoEdgesThatFailAFewGatewaysOfALongBroadcastDelayThemByUnderFiveSeconds
 	for sent := 0; r.now() < began+5*time.Second; r.pass(tick) {
 		if r.edges[2].core.wakeQueue.count < 4000 && r.edges[2].core.feed.position == r.edges[2].head() { // as a sender's edge would
 			for _, w := range r.edges {
-				w.broadcast("shed", sent, sent+6*wire.MaxPartRecipients)
+				w.broadcast(fmt.Sprint("shed", sent/(6*wire.MaxPartRecipients)%commands), sent, sent+6*wire.MaxPartRecipients)
 			}
 			sent += 6 * wire.MaxPartRecipients
 		}
@@ -238,5 +244,39 @@ func TestStandbysDoNotCrowdOutTheLeadsOfABroadcastThatTakesSeconds(t *testing.T)
 	}
 	if w.pass(4 * time.Second); woken(standbys) < len(standbys) {
 		t.Errorf("only %d standbys are woken in the end", woken(standbys))
+	}
+}
+
+// Its gateways have one registration each, so they need the reserve's wake-ups too.
+func TestASecondSendersCommandTakesTurnsWithABroadcastInTheReserve(t *testing.T) {
+	const many, few = 30_000, 300
+	for name, c := range map[string]struct {
+		first int
+		after time.Duration
+	}{
+		"other gateways":          {many, time.Second},
+		"some of the broadcast's": {many / 2, time.Second},
+		"once that is overdue":    {many, 4 * time.Second},
+	} {
+		first := c.first
+		r := newRegion(t, 1, many+few, 1)
+		w := r.edges[0]
+		w.core.wakeRate = newWakeRate(5000)
+		w.broadcast("shed", 0, many)
+		r.pass(c.after)
+		for i := range few {
+			w.writeAs("second", first+i)
+		}
+		r.pass(time.Second / 2)
+		lack := 0
+		for _, m := range r.gateways[first:][:few] {
+			lack += int(wire.Flag(m.heardAt == 0, 1))
+		}
+		if lack > 0 || r.heard > many*4/5 {
+			t.Errorf("%s: %d of its recipients have not heard, and %d gateways have", name, lack, r.heard)
+		}
+		if r.pass(7 * time.Second); r.heard < many+int(wire.Flag(first == many, 1))*few || w.core.Stats().Unwoken != 0 {
+			t.Errorf("%s: in the end %d have heard: %+v", name, r.heard, w.core.Stats())
+		}
 	}
 }

@@ -192,7 +192,7 @@ func (c *Core) Backlog() Backlog {
 		b.Flows = make(map[uint64]int, len(c.wakeQueue.flows))
 		for _, keys := range []iter.Seq[uint64]{maps.Keys(c.wakeQueue.flows), maps.Keys(c.reserve.flows)} {
 			for key := range keys {
-				if count := int(waiting(c.wakeQueue.length(key), c.reserve.flows[key])); count > 0 {
+				if count := int(waiting(c.wakeQueue.length(key), c.reserve.length(key))); count > 0 {
 					b.Flows[key] = count
 				}
 			}

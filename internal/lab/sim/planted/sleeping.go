@@ -33,7 +33,7 @@ var sleepUnitBugs = map[bug][]string{
 		"edge/reads", "TestAKeptWakeUpIsRepeatedUnless"),
 	{"broadcast: the reserve loses its wake-ups", edgeListener, "c.reserve.add(heldWakeUp{l, flow, c.now, true})", "_ = flow"}: unitTest(
 		"edge/reads", "TestOtherEdgesTakeOverFromASlowOne"),
-	{"broadcast: the reserve is never overdue", "internal/edge/reads/reserve.go", "return line, first <= c.now", "return line, false"}: unitTest(
+	{"broadcast: the reserve is never overdue", "internal/edge/reads/reserve.go", "if c.reserve.isOverdue(c.now) {", "if false {"}: unitTest(
 		"edge/reads", "TestTwoEdgesThatFailAFewGateways"),
 	{"broadcast: an edge that is outrun puts senders off", edgeWakeQueue, "min(max(0, 2*ranks*c.uses[fromQueue]-1), 1)", "1.0"}: unitTest(
 		"edge/reads", "TestOtherEdgesTakeOverFromASlowOne"),
