@@ -27,6 +27,7 @@ A million separate commands were stored after 24.6 s, at the 99th percentile. Th
 | The rate | It is cut only by two late trips in a row. Its slack grows as it falls, so the quickest edges give way first. No trip counts as usual within a second of a wake-up that has waited. | See below. |
 
 One in sixteen of the reserve's oldest leaves in any case. That shows whether they are needed, as they are behind one load balancer's address, or beside a dead edge.
+Flows [take turns in the reserve too](bugs/a-second-command-waited-in-the-reserve.md).
 
 ## What each change gains
 

@@ -65,6 +65,17 @@ A model that wrote neither change checked them, on real processes.
 That second test also failed once on a busy machine: a replay of two readings, between two times of the test's own clock, lacked the first. The cluster's date may be some milliseconds off, which is the likely cause. The period now comes from the records' times.
 In one later run of eight, the salvage did not refuse while the store was away. It must only if the hole has the first entry above the local floor, and the test damaged only entries with readings. It now damages that entry too.
 
+### The tests of broadcasts, since `4cb9b6e4`
+
+A model that wrote none of these changes read them all, and ran the first and the last.
+
+| change | verdict |
+|---|---|
+| `TestAFleetThatSharesAPrefixIsWokenOnceForManyRecords` waits for 1 s, and not 0.5. | **As strict on its subject, and lighter on time.** It still requires exactly one wake-up for each of 3,000 gateways. They now take 0.54 s, since the first rate is 5,000 a second and not 8,000. So the old form would fail, and the new one has 0.46 s to spare. |
+| The tests of the senders' gate follow `LongBacklog`, which is 1.5 s and not 0.5. | **The same checks of a weaker promise.** They were written in that unit before, and no count of theirs changed. But a command's parts are held from a wait of 0.75 s and not 0.25, and writes are refused from 1.5 s and not 1. The manual has the new times, and the changelog their cost. None of these tests would notice a further change of the constant. |
+| The drill's listener collects at an edge that wakes it and keeps its registration. | Sound. The Go client has the same rule, in `post.go`. It only chooses the edge, and no audit or measure of time changed. A drill therefore does not show what listeners of 0.7.0 do with such a wake-up. |
+| `TestACommanderLeavesAnEdgeThatStoresHardlyAnyParts` had never been seen to fail. | Sound. With a commander that never leaves, it fails: one dial, and 43 s where 3 are allowed. Its edges are a mock. |
+
 ## The final fixes of 0.7.0
 
 This review is by a model that wrote none of the changes from `78469861` to `8faf7ef8`. It changed no check, and only the sentences that are named below.
