@@ -48,8 +48,13 @@ func (h *kafkaHeirs) call(g *World, m wire.KafkaRequest, then func(*wire.KafkaAn
 		case wire.OK:
 			then(a)
 		case wire.Fenced:
-			h.groups[g.index].shares[0].place = 0 // it joins again
+			if h.native.began() {
+				h.groups[g.index].shares[0].place = 0 // it joins again
+			}
 		case wire.Truncated:
+			if !h.native.began() {
+				g.failf("a Kafka consumer group was refused, though no native reader has had its position")
+			}
 			g.count("kafka: refused after a native reader", 1)
 			h.nativeTurn(pick(h.dice, h.w.cluster.groups...), true)
 		}
@@ -173,6 +178,9 @@ func (h *kafkaHeirs) learn(g *World, cmd *wire.Command, frame wire.Frame) {
 	if m.Decode(cmd.Body) != nil || a.Decode(frame.Body()) != nil {
 		g.failf("a Kafka request or its answer is malformed")
 	}
+	if (m.Op == wire.KafkaOffsets || m.Op == wire.KafkaCommit) && !h.native.began() && slices.ContainsFunc(a.Items, isOvertaken) {
+		g.failf("a Kafka share counts as overtaken, though no native reader has had its position")
+	}
 	for share, item := range a.Items {
 		if m.Op == wire.KafkaOffsets && item.Result == wire.OK {
 			h.requireHad(g, "offset", share, g.origin(), item.After, 0)
@@ -181,7 +189,7 @@ func (h *kafkaHeirs) learn(g *World, cmd *wire.Command, frame wire.Frame) {
 	for i, item := range m.Items {
 		if s := &h.groups[g.index].shares[item.Share]; m.Op == wire.KafkaCommit && a.Result == wire.OK && a.Items[i].Result == wire.OK {
 			s.highest = max(s.highest, item.Through)
-		} else if m.Op == wire.KafkaCommit && a.Result == wire.OK && a.Items[i].Result == wire.Gap && h.native.highest == (nativeTurns{}).highest { // it has not fetched what a native reader read
+		} else if m.Op == wire.KafkaCommit && a.Result == wire.OK && a.Items[i].Result == wire.Gap && !h.native.began() { // it has not fetched what a native reader read
 			g.failf("a Kafka client that had fetched everything was refused its commit of %d", item.Through)
 		}
 	}

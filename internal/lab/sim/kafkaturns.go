@@ -19,6 +19,9 @@ type nativeTurns struct {
 	highest [mostSplits + 2][kafkaShares]wire.Commit // that it has tried to commit in each group
 }
 
+// began reports whether the reader has had a turn. Until then the consumer group has no excuse for a refusal.
+func (n *nativeTurns) began() bool { return n.highest != nativeTurns{}.highest }
+
 // serves reports whether a native reader gets a record from this group.
 func (w *World) serves(wr *write) bool {
 	return w.cluster.owners == nil || wire.Owner(w.cluster.owners, wr.device.cred.name) == w.index
