@@ -156,6 +156,40 @@ func TestAKafkaGroupIsRefusedWhileOnlyASplitsNewGroupHasRecordsThatANativeReader
 	s.take("n1 k0 k1")
 }
 
+// A salvage makes the position anew at the parent's oldest record, which is later than the new group's.
+func TestAKafkaGroupWhosePositionASalvageHasRemadeBeginsAtTheOldestRecord(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
+	c.addKafkaTopic(2)
+	c.meterRound("before")
+	c.splitGroup(0)
+	filler, payload := c.client("filler@group-0", 1), make([]byte, 128<<10)
+	c.publish(filler, "meters/filler", "first")
+	c.eventually("the parent has released a record from after the split", func() error {
+		for range 64 {
+			_, _ = rand.Read(payload)
+			c.publish(filler, "filler", string(payload))
+		}
+		c.command(argv("consume filler --name filler --skip-released"))
+		c.command(argv("consume meters/ --name other"))
+		if served := c.command(argv("consume meters/filler --skip-released")); strings.Contains(served, "first") {
+			return fmt.Errorf("consume prints %q", served)
+		}
+		return nil
+	})
+	c.must(filler.Close(c.ctx()))
+	want, putBack := c.meterRound("after"), c.copyGroup(0)
+	c.kafkaPeer("reader").awaitTopic(0, 4).committed("billing", 2)
+	c.salvageParent(putBack)
+
+	p := c.kafkaPeer("reader").awaitTopic(0, 4)
+	var got []string
+	for partition := range int32(4) {
+		got = append(got, p.commitAll(partition)...)
+	}
+	p.expect("the records that it lacks", slices.DeleteFunc(want, func(value string) bool { return slices.Contains(got, value) }), "[]")
+	c.awaitKafkaLag(false)
+}
+
 // The new group's position has passed the split, as it does before format 8.
 func TestAKafkaGroupsBacklogInTheParentCountsAsLagAfterASplitThatMovesAll(t *testing.T) {
 	s := startTurns(t, []string{"--all"})

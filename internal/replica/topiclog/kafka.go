@@ -18,6 +18,8 @@ type kafkaCall struct {
 	wire.KafkaRequest
 	source offsets.Source
 	made   bool // the position, by this command
+	// firstHeld has the shares whose first reader this command has become.
+	firstHeld map[uint16]bool
 
 	answer  wire.KafkaAnswer
 	changed []*offsets.Group
@@ -76,8 +78,11 @@ func (k *kafkaCall) take() wire.Result {
 	if !k.st.kafka.HasRoom(k.source, k.Name) {
 		return wire.Refused
 	}
-	k.made = k.position(k.Name, 0) == 0
+	k.made, k.firstHeld = k.position(k.Name, 0) == 0, map[uint16]bool{}
 	for index := range k.Shares {
+		if ref := k.position(k.Name, index); ref != 0 && k.st.consumers.at(ref).neverHeld() {
+			k.firstHeld[index] = true
+		}
 		if k.made && index > 0 {
 			k.st.takeShare(k.position(k.Name, index), k.open(index))
 		} else if result, _ := k.st.movePosition(consumerName{name: k.Name, index: index}, k.open(index)); result != wire.OK {

@@ -58,7 +58,8 @@ func (k *kafkaCall) overtaken(name string, index uint16) bool {
 	if g, found := k.st.kafka.Find(k.source, name); found {
 		reached = g.Shares[index].Position
 	}
-	return max(reached, k.origin()) < min(split, k.st.consumers.pool.At(k.position(name, index)).position)
+	c := k.st.consumers.at(k.position(name, index))
+	return max(reached, k.origin()) < min(split, c.position) && !c.neverHeld() && !k.firstHeld[index]
 }
 
 // takeBack moves overtaken shares, and their positions, to the number through which every gateway's records have been read.

@@ -29,6 +29,11 @@ func (c *consumer) claim() wire.Claim { return wire.Claim{Share: c.share(), Hold
 // fences reports whether an operation comes from another reader than the share's.
 func (c *consumer) fences(p *wire.Position) bool { return c.holder != p.Holder }
 
+// neverHeld reports whether a share has had no reader since it was made, as by a restore. So it stands where it began.
+func (c *consumer) neverHeld() bool {
+	return c.holder == 0 && c.heldAt == 0 || c.holder == wire.Nobody && c.heldAt == c.created
+}
+
 // A holding is one share that a reader has. A read names no position, so it is matched by its credential and prefix.
 type holding struct {
 	position flat.Ref
