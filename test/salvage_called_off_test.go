@@ -93,6 +93,49 @@ func TestAnEdgeForgetsASplitThatASalvageHasCalledOff(t *testing.T) {
 	b.expectChildStaysOut()
 }
 
+func TestAnEdgeThatStartsBeforeTheSalvagedParentDoesNotServeACalledOffChild(t *testing.T) {
+	b := splitBesideStoppedSibling(t, 0)
+	b.keepsSplits = true
+	kept, err := os.ReadFile(b.keptSplits())
+	b.must(err)
+	b.salvage("--without-split")
+	b.must(b.Edges[0].Kill(), local.Each(b.Group(0), (*local.Replica).Kill), os.WriteFile(b.keptSplits(), kept, 0o600))
+	// An edge that no group serves does not answer, so the sibling runs too.
+	b.must(local.Each(b.child, (*local.Replica).Start), local.Each(b.sibling, (*local.Replica).Start), b.Edges[0].Start())
+	b.must(b.followsSplit())
+	b.must(local.Each(b.Group(0), (*local.Replica).Start))
+	b.finishRestore()
+	b.moved, b.written = b.client(b.name, 1), b.written[:1]
+	b.write("in the parent")
+	b.expectRead(b.consumer(client.ConsumerConfig{Prefix: "t", AllGroups: true}), b.written...)
+}
+
+// followsSplit waits for the edge to answer, and fails if it has the child among its groups.
+func (b *blindSalvage) followsSplit() error {
+	var groups int
+	b.eventually("the edge answers", func() error {
+		if groups = len(b.edgeGroups()); groups == 0 {
+			return errors.New("it does not")
+		}
+		return nil
+	})
+	if groups > 2 {
+		return errors.New("the edge follows a split that was called off")
+	}
+	return nil
+}
+
+// Only a salvage writes the edge's called-off.json.
+func TestAnEdgeForgetsASplitThatIsCalledOffAfterTheSalvage(t *testing.T) {
+	b := splitBesideStoppedSibling(t, 1)
+	b.keepsSplits = true
+	b.salvage()
+	b.must(b.Edges[0].Kill(), local.Each(b.sibling, (*local.Replica).Start))
+	b.command(argv("split 1 --call-off --timeout 50s"), "called off")
+	b.must(b.Edges[0].Start())
+	knownbug.Expect(t, b.followsSplit())
+}
+
 func TestASplitStaysCalledOffAfterASalvageFromAFolderAndADiskThatBothLackThat(t *testing.T) {
 	b := splitBesideStoppedSibling(t, 1)
 	b.callOff()

@@ -17,12 +17,15 @@
 ## An edge kept the split
 
 - **How it showed:** An edge had the split in its `splits.json`, and the child was lost. After `--without-split` the moved gateways could not write, while `status` was clean. An independent test, by a model, found it in the code from before that fix too.
-- **Fix:** The same rule. If a replica of the parent has given the number out, and has neither that split nor its plan, the edge drops the split from the file. It then begins anew within its process, since it cannot join two groups as it runs.
-- **Test:** `TestAnEdgeForgetsASplitThatASalvageHasCalledOff`, and a planted bug.
-- **Cost:** That edge closes its connections once, just after the restart that the salvage asks for.
+- **A first fix lost writes.** The edge dropped the split when it heard the parent. If it started before the parent while the child ran, it had the child acknowledge writes, and then dropped the child with them. An independent test, by a model, found that. No release has it, and that dropping is gone.
+- **Fix:** The salvage writes the folder's callings off into each edge's `called-off.json`. The edge leaves such a split out as it starts, before it serves anything.
+- **Tests:** `TestAnEdgeForgetsASplitThatASalvageHasCalledOff`, `TestAnEdgeThatStartsBeforeTheSalvagedParentDoesNotServeACalledOffChild`, and a planted bug.
+- **Cost:** One more file to copy to each edge. A key in `node.toml` was tried first, but 0.7.0 refuses a key that it does not know. An edge without the file keeps the split.
 
 ## What stays open
 
 - **The folder and the disk both lack the calling off**, as when another copy of the folder salvages the parent again. The command and every node then see the same as after a split that was lost, where the child must be taken back. `names.bin` could carry the number too, which would help only if that file were newer. That was not built. `TestASplitStaysCalledOffAfterASalvageFromAFolderAndADiskThatBothLackThat` is expected to fail.
 - **Another group's log has the split**, and that group was down during a salvage with `--without-split`. Edges follow it when that group returns. No command takes a split out of a log's map, and no fix was tried. `TestASplitStaysCalledOffThoughAGroupThatWasDownKnowsOfIt` is expected to fail.
 - **The salvage knows of no plan**, so `--without-split` has no number to call off. An edge that has kept the split then goes on waiting for the child, and `status` does not say so. This follows from the code. It has no test, and no fix was tried.
+- **The split is called off after the salvage,** by `split --call-off`. No `called-off.json` then has that, and an edge that has kept the split goes on waiting for the child. The first fix covered this, at the price of the loss above. `TestAnEdgeForgetsASplitThatIsCalledOffAfterTheSalvage` is expected to fail.
+- **The child returns together with an edge that has kept the split and still has its old `node.toml`.** That edge never hears the parent. It carries the child's message to another group, whose `Node.hearFromGroup` adopts any later map and passes it on, to the parent too. Readers then get the moved gateways' records out of order. An independent test, by a model, showed it in two runs of two. If no other group runs, the child can acknowledge writes through that edge, which are not served once the edge has its new files. That follows from the code. A fix needs every group's log to know of the calling off: if only the parent or the edges refused the map, the groups would disagree on it for good. None was tried, and there is no test.

@@ -214,6 +214,9 @@ func salvageGroup(ctx context.Context, op *cli.Operator, survivor salvage.Surviv
 		fmt.Fprintf(w, "Stop the group's old replicas, copy its %d new folders to their hosts, and start them all. %s holds the data.\n",
 			op.Cluster.SizeOf(group), op.Cluster.ReplicaDir(survivor.Place))
 		fmt.Fprintln(w, "Then copy each edge's new node.toml to its host, and restart the edges one at a time.")
+		if report.SplitCalledOff {
+			fmt.Fprintf(w, "Copy each edge's %s together with its node.toml, or the edge may wait for the split's new group.\n", config.CalledOffFile)
+		}
 		if report.Unasked {
 			fmt.Fprintln(w, "Another group is down, and may know of a split that this data lacks. So the edges use this group only once every other runs: start or salvage those too.")
 			fmt.Fprintln(w, "If that must wait, and no split of this group is newer than this folder, stop this group and salvage it again with --without-split.")

@@ -20,15 +20,14 @@ type splits struct {
 	server  *server
 	keeping sync.Mutex
 	doubts  *groups.Doubts
-	listed  int // how many of the splits that the edge started with are in its node.toml, and not only kept
 
 	mu     sync.Mutex
 	growth groups.Growth
 	config config.Edge // with every split that has happened
 }
 
-func newSplits(s *server, listed int) *splits {
-	sp := &splits{server: s, listed: listed, config: s.config}
+func newSplits(s *server) *splits {
+	sp := &splits{server: s, config: s.config}
 	sp.growth = groups.Growth{Map: s.config.GroupMap().Wire(), Open: sp.open}
 	sp.doubts = groups.NewDoubts(s.config.GroupCount(), func() int { return len(s.live.Now().Set) })
 	return sp
@@ -52,32 +51,7 @@ func (sp *splits) meetChild(conn *tls.Conn, from pki.Identity) error {
 	return sp.learn(from.Group.Index, wire.Splits{Map: cfg.GroupMap().Wire().With(*made)})
 }
 
-// A calledOffError ends a run of the edge, since a running edge cannot join two groups. It is the place of a split among those that the edge had kept.
-type calledOffError int
-
-func (calledOffError) Error() string { return "a split that this edge had kept has been called off" }
-
-// checkKept takes a frame from a replica of a group.
-func (sp *splits) checkKept(from int, m wire.Splits) error {
-	started := sp.server.config
-	for i, split := range started.GroupMap().Wire().Splits {
-		if i < sp.listed || split.Parent != from || !groups.CalledOff(split, m) {
-			continue
-		}
-		// A salvage may give the parent's own replicas the number of a split that it has never heard of.
-		if current, _ := started.Lineups(from); current.Number != split.Lineup.Number {
-			return calledOffError(i)
-		}
-	}
-	return nil
-}
-
 func (sp *splits) learn(from int, m wire.Splits) error {
-	if err := sp.checkKept(from, m); err != nil {
-		sp.server.hub.Log.Warn("this edge starts again, without a group", "reason", err, "parent", from)
-		sp.server.running.Go(func() error { return err })
-		return err
-	}
 	sp.mu.Lock()
 	defer sp.mu.Unlock()
 	if err := sp.growth.Learn(from, m); err != nil {

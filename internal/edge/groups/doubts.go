@@ -2,7 +2,6 @@ package groups
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 
 	"corvale.example/harrowgate/internal/ops/config"
@@ -48,14 +47,6 @@ func (d *Doubts) Doubt(salvaged int) error {
 		}
 	}
 	return nil
-}
-
-// CalledOff reports whether a replica of a split's parent shows that the split has been called off. Its log has
-// then given out the split's number, and has neither the split nor its plan. That of a finished split takes a salvage.
-func CalledOff(split wire.GroupSplit, parent wire.Splits) bool {
-	return split.Lineup.Number <= parent.Given && !slices.ContainsFunc(parent.Map.Splits, func(s wire.GroupSplit) bool {
-		return s.Parent == split.Parent && s.Lineup.Number == split.Lineup.Number
-	})
 }
 
 // CheckLost fails unless a group's log has never given out a lineup's number. One that it has called off must not pass for a child that it has forgotten.

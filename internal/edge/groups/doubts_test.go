@@ -35,21 +35,3 @@ func TestAChildWhoseSplitWasCalledOffIsNotTakenForALostOne(t *testing.T) {
 		t.Errorf("lineup 2, which was given out, has %v, and lineup 3 %v", d.CheckLost(1, 2), d.CheckLost(1, 3))
 	}
 }
-
-func TestOnlyALogThatHasGivenUpASplitShowsItCalledOff(t *testing.T) {
-	split, roots := wire.GroupSplit{Parent: 1, Lineup: wire.Lineup{Number: 2}}, &wire.Map{Roots: 2}
-	for _, c := range []struct {
-		parent wire.Splits
-		want   bool
-	}{
-		{wire.Splits{Map: roots, Given: 1}, false},
-		{wire.Splits{Map: roots.With(split), Planned: true, Given: 2}, false},
-		{wire.Splits{Map: roots.With(split), Given: 3}, false},
-		{wire.Splits{Map: roots, Given: 2}, true},
-		{wire.Splits{Map: roots.With(wire.GroupSplit{Parent: 1, Lineup: wire.Lineup{Number: 3}}), Given: 3}, true},
-	} {
-		if got := CalledOff(split, c.parent); got != c.want {
-			t.Errorf("%+v gives %v", c.parent, got)
-		}
-	}
-}

@@ -174,11 +174,35 @@ func (e Edge) KeepSplits() error {
 	return WriteSummed(e.splitsFile(), keptSplits{e.Cluster, e.GroupMap()})
 }
 
-// ForgetSplits leaves only so many of the kept splits.
-func (e Edge) ForgetSplits(but int) error {
-	kept := e.WithKeptSplits().GroupMap()
-	kept.Splits = kept.Splits[:min(but, len(kept.Splits))]
-	return e.WithSplits(kept).KeepSplits()
+// A CalledOff tells an edge that a parent's splits through a lineup are called off, but for those that its node.toml lists.
+// The edge must know that as it starts: if it waited to hear it from the parent, it could have the child acknowledge writes first.
+type CalledOff struct {
+	Parent  int `json:"parent"`
+	Through int `json:"through"`
+}
+
+// CalledOffFile is the file of an edge's folder that has those.
+const CalledOffFile = "called-off.json"
+
+type callOffs struct {
+	Cluster ID          `json:"cluster"`
+	Splits  []CalledOff `json:"splits"`
+}
+
+// TellOfCallOffs writes an edge's CalledOffFile.
+func (c Cluster) TellOfCallOffs(place int, all []CalledOff) error {
+	return WriteSummed(filepath.Join(c.EdgeDir(place), CalledOffFile), callOffs{c.ID, all})
+}
+
+// standing returns the kept splits before the first that is called off. Later ones were made on top of that.
+func (e Edge) standing(kept []Split, off []CalledOff) []Split {
+	for i := len(e.Splits); i < len(kept); i++ {
+		s := kept[i]
+		if slices.ContainsFunc(off, func(c CalledOff) bool { return s.Parent == c.Parent && s.Lineup.Number <= c.Through }) {
+			return kept[:i]
+		}
+	}
+	return kept
 }
 
 // WithKeptSplits returns e with the splits that it had heard of when it last ran. If that file is lost, it hears of them again from their parents.
@@ -186,6 +210,10 @@ func (e Edge) WithKeptSplits() Edge {
 	var kept keptSplits
 	if _, err := ReadSummed(e.splitsFile(), &kept); err != nil || kept.Cluster != e.Cluster || kept.Validate() != nil {
 		return e
+	}
+	var off callOffs
+	if _, err := ReadSummed(filepath.Join(e.Dir, CalledOffFile), &off); err == nil && off.Cluster == e.Cluster {
+		kept.Splits = e.standing(kept.Splits, off.Splits)
 	}
 	return e.WithSplits(kept.GroupMap)
 }

@@ -341,7 +341,7 @@ func RunGroup(c *config.Cluster, survivor Survivor, names []broker.Name, current
 		err = folders.RemakeGroup(c, group.Index, fill)
 	}
 	if report.NamesUnknown, report.Unasked = !current, unasked; err == nil {
-		err = folders.Adopt(c, survivor.Listeners)
+		err = errors.Join(tellEdgesOfCallOffs(*c), folders.Adopt(c, survivor.Listeners))
 	}
 	return report, err
 }

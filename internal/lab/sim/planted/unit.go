@@ -28,8 +28,8 @@ var unitBugs = map[bug][]string{
 		"ops/salvage", "TestAnUnaskedSalvage"),
 	{"history: an edge overlooks the plan that a salvage lost", "internal/edge/groups/doubts.go", "first.Planned && salvaged != 0", "first.Planned && salvaged < 0"}: unitTest(
 		"edge/groups", "TestAnEdgeDoubts"),
-	{"history: an edge takes a planned split for one that was called off", "internal/edge/groups/doubts.go", "ContainsFunc(parent.Map.Splits,", "ContainsFunc(parent.Done().Splits,"}: unitTest(
-		"edge/groups", "TestOnlyALogThatHasGivenUp"),
+	{"history: an edge keeps a split that a later calling off covers", "internal/ops/config/split.go", "s.Lineup.Number <= c.Through", "s.Lineup.Number == c.Through"}: unitTest(
+		"ops/config", "TestAnEdgeLeavesOutTheKeptSplits"),
 	{"history: an edge skips packet ids on top of its seam's", "internal/edge/mqttconn/ids.go", " && !wire.MQTTIsApart(sub.drawn)", ""}: unitTest(
 		"edge/mqttconn", "TestRestoresWhoseSeamsAreApart"),
 	{"history: a primary begins a second before the date of its seam", keeperFile, "k.SeamAhead() > 0", "k.SeamAhead() > time.Second"}: unitTest(
