@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/knownbug"
@@ -162,6 +163,21 @@ func TestASplitStaysCalledOffThoughAGroupThatWasDownKnowsOfIt(t *testing.T) {
 	var shown error
 	if len(b.edgeGroups()) > 2 {
 		shown = errors.New("the edge follows a split that was called off")
+	}
+	knownbug.Expect(t, shown)
+}
+
+func TestASplitStaysCalledOffThoughItsChildReturnsWithAnEdgeThatKeptIt(t *testing.T) {
+	b := splitBesideStoppedSibling(t, 0)
+	edge, dark := b.Config.EdgeDir(0), t.TempDir()
+	b.must(b.Edges[0].Kill(), os.CopyFS(dark, os.DirFS(edge)), b.Edges[0].Start())
+	b.callOff()
+	b.must(b.Edges[0].Kill(), os.RemoveAll(edge), os.Rename(dark, edge), local.Each(b.child, (*local.Replica).Start), b.Edges[0].Start())
+	var shown error
+	for ctx := b.ctx(); shown == nil && ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+		if primary, err := b.Groups[1].Primary(ctx); err == nil && len(primary.Splits.Splits) > 0 {
+			shown = errors.New("another group has adopted a split that was called off")
+		}
 	}
 	knownbug.Expect(t, shown)
 }

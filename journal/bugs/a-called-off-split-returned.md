@@ -28,4 +28,4 @@
 - **Another group's log has the split**, and that group was down during a salvage with `--without-split`. Edges follow it when that group returns. No command takes a split out of a log's map, and no fix was tried. `TestASplitStaysCalledOffThoughAGroupThatWasDownKnowsOfIt` is expected to fail.
 - **The salvage knows of no plan**, so `--without-split` has no number to call off. An edge that has kept the split then goes on waiting for the child, and `status` does not say so. This follows from the code. It has no test, and no fix was tried.
 - **The split is called off after the salvage,** by `split --call-off`. No `called-off.json` then has that, and an edge that has kept the split goes on waiting for the child. The first fix covered this, at the price of the loss above. `TestAnEdgeForgetsASplitThatIsCalledOffAfterTheSalvage` is expected to fail.
-- **The child returns together with an edge that has kept the split and still has its old `node.toml`.** That edge never hears the parent. It carries the child's message to another group, whose `Node.hearFromGroup` adopts any later map and passes it on, to the parent too. Readers then get the moved gateways' records out of order. An independent test, by a model, showed it in two runs of two. If no other group runs, the child can acknowledge writes through that edge, which are not served once the edge has its new files. That follows from the code. A fix needs every group's log to know of the calling off: if only the parent or the edges refused the map, the groups would disagree on it for good. None was tried, and there is no test.
+- **The child returns together with an edge that has kept the split and still has its old `node.toml`.** That edge never hears the parent. It carries the child's message to another group, whose `Node.hearFromGroup` adopts any later map and passes it on, to the parent too. Readers then get the moved gateways' records out of order. An independent test, by a model, showed it in two runs of two. If no other group runs, the child can acknowledge writes through that edge, which are not served once the edge has its new files. That follows from the code. A fix needs every group's log to know of the calling off: if only the parent or the edges refused the map, the groups would disagree on it for good. None was tried. `TestASplitStaysCalledOffThoughItsChildReturnsWithAnEdgeThatKeptIt` is expected to fail.
