@@ -36,3 +36,5 @@ On real processes the change ran in turn with the commit before it, on an idle m
 | their longest wait, s | 1.1, 0.6, 0.6 | 2.4, 0.9, 1.5 |
 
 **That is a small gain,** and priority commands' longest wait is worse. In all six runs the drill was 5 to 7 s behind its schedule at p99, which is about what its first dials take. We think that so starved an edge needs seconds for the queue that formed before it was told, but did not trace that.
+
+On separate machines, that window of `bad-day` then had a p99 of 373 ms. The edge ignored 1,700 writes, its queue stayed under 0.4 MB where it had been 5, and its mean wait under 0.4 s. That is one run, on quicker machines, and with other changes.
