@@ -62,7 +62,7 @@ These are single runs at scale 0.02, and the last column has all the cures. Rows
 
 ## On real processes
 
-`4cb9b6e4` and `69912cc5` took turns on an idle machine of 32 cores, with logs in memory. The second has other changes too. Every audit passed.
+`4cb9b6e4` and `69912cc5`, which is this work before it was rebased, took turns on an idle machine of 32 cores, with logs in memory. The second has other changes too. Every audit passed.
 In `drill bench/scenarios/withheld.toml`, 100,000 writes/s go to three replicas of five. From 12 s a backup runs for 20 ms of 100, and from 22 s the primary for 4 ms of 20.
 
 | ms | before | after |
