@@ -169,3 +169,8 @@ The first three phases are of run 8, the alarms of run 3, which is the worse of 
 
 - **That a simple model of stalls would show what the grants lose.** In a model that simply stood still for 60% of the time, the old rule carried 95% of what was possible. [The simulator of speed](busy-hosts.md) showed the loss.
 - **That the first sitting's misses were all the code's.** The same release that took 16.8 s with a site lost took 1.0 on the third sitting's machines, with about as many cores withheld on average. What counts is probably whether a starved machine is in a quorum.
+
+## What the changes cost an overload
+
+`4cb9b6e4` and `36fa8305` took turns at three cases of `bench/overload`, on an idle machine of 32 cores. Every audit passed. [Performance](../docs/performance.md#overload) has the ranges.
+The rates are as before. **After a failover at 0.9, steady gateways' p99 was worse in every run:** 819, 942 and 860 ms, against 377, 582 and 377. Priority commands had 512, 319 and 262, against 352, 909 and 186. Which change caused that was not traced.
